@@ -6,8 +6,8 @@ from alternatives.rooted.mail.missing import MissingEntry
 from alternatives.rooted.mail.rings import Rings, Stream
 from alternatives.rooted.mesh_size import is_large_mesh
 from alternatives.rooted.wire.frames import Entry, Notice, NoticeKind
-from cellmesh.protocol.effects import GapNoticed, MessageDelivered
 from cellmesh.protocol.core.recipients import get_channel_code
+from cellmesh.protocol.effects import GapNoticed, MessageDelivered
 from cellmesh.protocol.text import decompress_text
 from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.crypto import decrypt_data

@@ -6,9 +6,9 @@ from alternatives.rooted.mail.directory import Directory
 from alternatives.rooted.mail.rings import Rings
 from alternatives.rooted.wire.frames import MAX_HEAD_COUNT, PREFACE_RECIPIENT, Entry, Preface
 from alternatives.rooted.wire.item_codec import encode_preface
+from cellmesh.protocol.core.recipients import is_direct
 from cellmesh.protocol.effects import MessageAcknowledged, ReceiptReceived
 from cellmesh.protocol.interface import WriteState
-from cellmesh.protocol.core.recipients import is_direct
 from cellmesh.protocol.text import compress_text
 from cellmesh.protocol.values import RING_SIZE, MessageId, WriteRefusedError
 from cellmesh.protocol.wire.bits import MAX_UNSIGNED

@@ -29,8 +29,8 @@ from alternatives.rooted.wire.frames import (
     Role,
     Schedule,
 )
-from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.core.recipients import is_direct, list_recipients
+from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.values import MessageId
 
 # How often a relay or the root sends something. Repeats of rows only use spare airtime.

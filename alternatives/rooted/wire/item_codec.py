@@ -28,12 +28,12 @@ from alternatives.rooted.wire.value_codec import (
     write_stamp,
     write_value,
 )
-from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.core.recipients import (
     FIRST_CHANNEL_CODE,
     FIRST_HASHED_CODE,
     is_direct,
 )
+from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.provisioning import ADDRESS_BITS, Network
 from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError

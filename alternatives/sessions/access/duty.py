@@ -1,0 +1,74 @@
+"""A token bucket of airtime, which keeps a node within its duty cycle in every hour."""
+
+from alternatives.sessions.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
+from alternatives.sessions.context import SECOND_US, NodeContext
+
+MAX_RADIO_DUTY_CYCLE = 0.10  # On a battery.
+MAX_REPEATER_DUTY_CYCLE = 0.33
+HOUR_US = 3600 * SECOND_US
+BURST_SHARE = 0.15  # Of an hour's allowance. The rest accrues evenly.
+NOTICE_COUNT = 2  # Reports whose airtime is kept for the notice of a shutdown.
+BALANCE_KEY = "airtime"
+
+
+class AirtimeBudget:
+    def __init__(self, context: NodeContext) -> None:
+        self._context, grid = context, get_slot_grid(context.network)
+        own_limit = MAX_REPEATER_DUTY_CYCLE if context.is_repeater else MAX_RADIO_DUTY_CYCLE
+        duty_cycle = min(own_limit, context.radio.max_duty_cycle)
+        allowance_us = duty_cycle * HOUR_US
+        # The bucket must hold the longest frame beside the reserves, or that frame is never sent.
+        self.notice_reserve_us = NOTICE_COUNT * grid.airtimes_us[SlotKind.REPORT]
+        min_capacity_us = min(3 * grid.airtimes_us[SlotKind.TURN], allowance_us / 2)
+        self._capacity_us = max(BURST_SHARE * allowance_us, min_capacity_us)
+        self._rate = (allowance_us - self._capacity_us) / HOUR_US
+        # The balance is synced with the clock, so it omits the frames of at most one clock lease.
+        self._unsynced_us = CLOCK_LEASE_ROUNDS * grid.round_us + grid.airtimes_us[SlotKind.TURN]
+        self._balance_us: float = context.load_record(BALANCE_KEY, self._capacity_us)
+        if context.radio.max_duty_cycle < 1:  # A legal limit also holds across a lost disk.
+            self._balance_us = 0
+        self._updated_us = 0
+        self._initial_us = self._balance_us
+        self._frame_balance_us = grid.airtimes_us[SlotKind.TURN] + self.notice_reserve_us
+        spare_us = max(0, self._capacity_us - self._frame_balance_us)
+        max_jitter_us = min(grid.airtimes_us[SlotKind.TURN], spare_us) // 2
+        self._max_jitter_us = max_jitter_us if grid.are_turns_limited else 0
+        self.turn_jitter_us = 0  # The airtime that a relay saves in addition before its next turn.
+        # Then the record has no margin for unsynced frames, so the next frame needs a sync.
+        self.is_record_exact = (
+            context.radio.max_duty_cycle >= 1 and self._balance_us <= self._frame_balance_us
+        )
+
+    def revoke_initial_balance(self, now_us: int) -> None:
+        """Call this on proof of a lost disk, whose sessions may have spent that balance."""
+        balance_us = max(0, self.get_balance_us(now_us) - self._initial_us)
+        self._balance_us, self._updated_us, self._initial_us = balance_us, now_us, 0
+
+    def draw_turn_jitter(self) -> None:
+        """Limited relays have one period, so two that share a colour would collide in each turn."""
+        if self._max_jitter_us:
+            self.turn_jitter_us = round(self._context.rng.random() * self._max_jitter_us)
+
+    def get_balance_us(self, now_us: int) -> float:
+        return min(self._capacity_us, self._balance_us + (now_us - self._updated_us) * self._rate)
+
+    def has_surplus(self, now_us: int) -> bool:
+        """Return whether there is airtime for repeats, beside a reserve of half the capacity."""
+        return self.get_balance_us(now_us) > self._capacity_us / 2
+
+    def has_reserve(self, now_us: int) -> bool:
+        """Return whether there is airtime for a backlog, which may use most of that reserve."""
+        return self.get_balance_us(now_us) > self._capacity_us / 8
+
+    def store_accrued_balance(self, now_us: int) -> bool:
+        """Let short boots accrue the airtime of one frame. Return whether to call this again."""
+        if not self.is_record_exact:
+            return False
+        balance_us = min(int(self.get_balance_us(now_us)), self._frame_balance_us)
+        self._context.store_record(BALANCE_KEY, balance_us)
+        return balance_us < self._frame_balance_us
+
+    def spend_airtime(self, now_us: int, airtime_us: int) -> None:
+        self.is_record_exact = False
+        self._balance_us, self._updated_us = self.get_balance_us(now_us) - airtime_us, now_us
+        self._context.defer_record(BALANCE_KEY, max(0, int(self._balance_us) - self._unsynced_us))

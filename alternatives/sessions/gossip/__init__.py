@@ -1,0 +1,1 @@
+"""What is sent: the reports and messages of radios, the turns of relays, and repair."""

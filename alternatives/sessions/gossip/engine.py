@@ -1,0 +1,730 @@
+"""Slotted gossip: passes received items to the components, and sends in this node's slots."""
+
+from enum import Enum, auto
+
+from alternatives.sessions.access.backbone import Backbone
+from alternatives.sessions.access.borrowing import TurnBorrower
+from alternatives.sessions.access.discovery import GroupDiscovery
+from alternatives.sessions.access.duty import AirtimeBudget
+from alternatives.sessions.access.neighbours import MIN_NEARNESS, SINGLE_PATH_EXPOSURE, Neighbours
+from alternatives.sessions.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
+from alternatives.sessions.access.turns import MAX_SPARSE_COUNT, TurnScheduler
+from alternatives.sessions.cells.rows import TICK_US, Form, Row
+from alternatives.sessions.clock import MeshClock
+from alternatives.sessions.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
+from alternatives.sessions.entries import Entry, Receipt, SessionEnd
+from alternatives.sessions.gossip.fragments import Fragmenter
+from alternatives.sessions.gossip.liveness import Liveness
+from alternatives.sessions.gossip.parity_requests import ParityRequests
+from alternatives.sessions.gossip.reception import EntryReceiver, Reception
+from alternatives.sessions.gossip.relay import Relay
+from alternatives.sessions.gossip.repair import SETTLE_ROUNDS, Repair
+from alternatives.sessions.gossip.row_sketch import merge_sketch
+from alternatives.sessions.gossip.session_parity import SessionCoder
+from alternatives.sessions.gossip.uplink import Uplink
+from alternatives.sessions.gossip.window import BACKLOG_ENTRY_COUNT, Window
+from alternatives.sessions.state import ReplicatedState
+from alternatives.sessions.store import HeldEntry
+from alternatives.sessions.wire.envelope import Envelope, Frame, HeaderForm
+from alternatives.sessions.wire.frame_codec import FrameBody
+from alternatives.sessions.wire.frames import (
+    LIVENESS_STEP_US,
+    Acknowledgement,
+    Congestion,
+    Digest,
+    Inventory,
+    LivenessSet,
+    ParityRequest,
+    Reservation,
+    Route,
+    Rows,
+    SessionParity,
+    Shutdown,
+    Sketch,
+    TurnUsage,
+    Update,
+)
+
+ABSENCE_LAPS = 3  # A relay sends an entry in about this many turns, so all may have been missed.
+DEPENDENT_EXPOSURE = 0.01  # Of a repeater's turn, at a radio whose child hears no repeater well.
+FULL_DEMAND_MARGIN_DB = 25  # A relay that hears a radio this well answers it whatever others do.
+BEACON_RELAY_COUNT = 1.5  # A node hears about this many beacons in a lap,
+MIN_BEACON_PROBABILITY = 0.1  # and one from each relay within a neighbour timeout.
+
+
+class Activity(Enum):
+    REPORT = auto()
+    EXTRA_REPORT = auto()
+    WINDOW = auto()
+    TURN = auto()
+    BORROWED_TURN = auto()
+    ADVERTISEMENT = auto()
+    CLOCK_TURN = auto()  # An empty frame with the clock. It does not make its sender a relay.
+
+
+class Gossip:
+    def __init__(self, context: NodeContext, clock: MeshClock, state: ReplicatedState) -> None:
+        self._context = context
+        self._clock = clock
+        self._state = state
+        self.grid = grid = get_slot_grid(context.network)
+        self._envelope = Envelope(context, grid, clock, state)
+        self._budget = AirtimeBudget(context)
+        self._neighbours = Neighbours(grid.turn_interval_us)
+        self._backbone = Backbone(context, grid, clock, self._neighbours)
+        self._turns = TurnScheduler(context, grid, self._neighbours, state.store)
+        self._fragmenter = Fragmenter(context.network, grid.sizes_bytes[SlotKind.WINDOW])
+        self._session_coder = SessionCoder(state, grid.owner_count)
+        self._parity_requests = ParityRequests(grid, self._session_coder)
+        self._liveness = Liveness(context, clock, state.replica)
+        self._discovery = GroupDiscovery(context, grid, state.replica)
+        self._repair = Repair(context, grid, state, self._offer_entry)
+        self._borrower = TurnBorrower(context, grid)
+        self._window = Window(context, grid, clock, state, self._fragmenter)
+        self.uplink = Uplink(
+            context,
+            grid,
+            clock,
+            state,
+            self._envelope,
+            self._backbone,
+            self._repair,
+            self._window,
+            self._parity_requests,
+        )
+        self._entries = EntryReceiver(
+            context, clock, state, self._repair, self._fragmenter, self.uplink
+        )
+        self.relay: Relay | None = None
+        self._slots: dict[Activity, int] = {}
+        self._last_slot = -1  # In which this node was due to send.
+        self._store_clock_us = self._sense_us = NEVER_US
+        if self._budget.is_record_exact:
+            self._store_clock_us = grid.round_us
+        self._turn_us = 0  # When this node last heard a turn.
+        self._beacon_due_us = self._report_us = DISTANT_PAST_US
+        self._free_colours: list[int] = []  # To borrow, if this relay's last turn left a backlog.
+        # A repeater starts a mesh of its own sooner than a radio does.
+        listen_us = CLOCK_LEASE_ROUNDS * grid.round_us * (1 if context.is_repeater else 2)
+        self._review_us = round(listen_us * context.rng.uniform(1, 2))
+        self._has_clock = self._has_free_window = False
+        self._needs_lease = False  # For a row that only a turn of this radio can bring to a relay.
+        self._boot_session = state.owner.session
+
+    def plan_slots(self, earliest_us: int, now_us: int) -> int:
+        """Choose slots that start at or after `earliest_us`; return the time of the next timer."""
+        grid, slots, offset_us = self.grid, self._slots, self._clock.offset_us
+        self._entries.spread_new_entries(now_us)
+        if not self._has_clock:
+            return self._review_us
+        first_slot = max(grid.find_next_slot(earliest_us + offset_us), self._last_slot + 1)
+        if Activity.REPORT not in slots:
+            slots[Activity.REPORT] = self.uplink.find_report_slot(first_slot)
+        if Activity.WINDOW not in slots and (slot := self.uplink.find_window(first_slot, now_us)):
+            slots[Activity.WINDOW] = slot
+        if self.relay and Activity.WINDOW not in slots and self.relay.queue.list_window_items():
+            slots[Activity.WINDOW] = grid.find_slot(SlotKind.WINDOW, first_slot)
+        if self.relay is not None and Activity.TURN not in slots:
+            slots[Activity.TURN] = self._turns.find_turn(first_slot, now_us)
+        if Activity.BORROWED_TURN not in slots and self._may_borrow(now_us):
+            slots[Activity.BORROWED_TURN] = grid.find_slot(SlotKind.TURN, first_slot)
+        # On another clock, a relay's turns may always collide with its neighbours' turns.
+        needs_reports = (
+            self.relay is None
+            or self._envelope.has_lagging_neighbour
+            or self._needs_recruiting_report(now_us)
+        )
+        if (
+            needs_reports
+            and Activity.EXTRA_REPORT not in slots
+            and (slot := self.uplink.draw_extra_slot(first_slot, now_us))
+        ):
+            slots[Activity.EXTRA_REPORT] = slot
+        slot_us = grid.get_start_us(min(slots.values())) - offset_us
+        return min(slot_us, self._review_us, self._store_clock_us, self._sense_us)
+
+    def handle_timer(self, now_us: int) -> None:
+        grid, mesh_us = self.grid, now_us + self._clock.offset_us
+        for activity, slot in list(self._slots.items()):
+            if grid.get_start_us(slot) <= mesh_us:
+                del self._slots[activity]
+                if slot > self._last_slot and mesh_us <= grid.get_deadline_us(slot):
+                    self._use_slot(activity, slot, now_us)
+        if self._context.effects.transmission is not None:
+            return  # A sync would delay it.
+        if now_us >= self._sense_us:
+            is_on_time, self._sense_us = now_us <= self._sense_us + SYNC_DURATION_US, NEVER_US
+            self._context.effects.sense_carrier = is_on_time
+        if now_us >= self._store_clock_us:
+            is_accruing = self._budget.store_accrued_balance(now_us)
+            self._store_clock_us = now_us + grid.round_us if is_accruing else NEVER_US
+            self._clock.store_time(now_us)
+        if now_us >= self._review_us:
+            self._review_role(now_us)
+
+    def receive_frame(self, arrival_us: int, payload: bytes, rssi_dbm: int, now_us: int) -> bool:
+        """Return whether the frame is accepted. Raises MalformedFrameError."""
+        state, radio = self._state, self._context.radio
+        request_us = arrival_us - radio.airtime_us[len(payload)] - radio.turnaround_us
+        if (frame := self._envelope.open_frame(request_us, payload)) is None:
+            return False
+        if not self._synchronize_clock(frame.slot, request_us, now_us):
+            return False
+        origin, sender = frame.origin, frame.origin.sender
+        if origin.is_turn and not frame.items and sender not in self.grid.initial_colours:
+            state.replica.note_evidence((sender,), request_us, now_us)
+            return True
+        margin_db = rssi_dbm - radio.sensitivity_dbm
+        _, exposure, demand = reception = self._note_sender(frame, margin_db, now_us)
+        for item in frame.items:
+            if isinstance(item, Rows):
+                self._receive_rows(item, frame, exposure, now_us)
+            elif isinstance(item, Update):
+                self._entries.receive_update(item, reception, now_us)
+            elif isinstance(item, Acknowledgement):
+                self._entries.receive_acknowledgement(item, reception, now_us)
+            elif isinstance(item, Reservation):
+                self._receive_reservation(item.address, frame, now_us)
+            elif isinstance(item, Shutdown):
+                self._receive_shutdown(frame, reception, now_us)
+            elif isinstance(item, Digest):
+                self.uplink.note_request(frame.slot, now_us)
+                if exposure or demand:
+                    self._repair.receive_digest(item, sender, exposure, demand, now_us, origin.salt)
+                if origin.is_turn:
+                    self._entries.compare_confirmed_messages(item, now_us)
+            elif isinstance(item, Inventory):
+                self._repair.receive_inventory(item, origin.salt, exposure, demand, now_us)
+            elif isinstance(item, Sketch):
+                result = merge_sketch(state, item, origin, now_us)
+                if self.relay is not None:
+                    self.relay.note_sketch(result, now_us)
+            elif isinstance(item, SessionParity):
+                difference_count = self._session_coder.merge_parity(item, origin.salt, now_us)
+                if sender in self.grid.initial_colours and self._context.address in item.addresses:
+                    self.uplink.reporter.listed_session = state.owner.session
+                if self.relay is not None:
+                    self.relay.note_session_differences(difference_count, len(item.addresses))
+            elif isinstance(item, ParityRequest):
+                if self.relay is not None:
+                    self._parity_requests.note_request(item, now_us)
+            elif isinstance(item, LivenessSet):
+                self._receive_liveness_set(item, frame, now_us)
+            elif not isinstance(item, Congestion):
+                self._receive_beacon_item(item, frame, margin_db, now_us)
+        if origin.is_turn and self.relay is not None:
+            self.relay.note_heard_turn(frame, exposure)
+        if not origin.is_turn and self._is_sparse_relay():
+            self._answer_hidden_relay(frame, now_us)
+        state.replica.note_evidence((sender,), request_us, now_us)
+        if origin.is_turn and state.inbox.blocked_messages:
+            self._entries.review_gaps(frame.items, origin.salt, now_us)
+        return True
+
+    def _note_sender(self, frame: Frame, margin_db: float, now_us: int) -> Reception:
+        neighbours, origin, sender = self._neighbours, frame.origin, frame.origin.sender
+        exposure = demand = 0.0
+        if origin.is_turn:
+            neighbour = neighbours.note_frame(sender, margin_db, now_us)
+            if now_us > self._turn_us + ABSENCE_LAPS * self.grid.turn_interval_us:
+                self._repair.request_own_topics()
+                self._window.backoff.reset_probability()
+            neighbour.turn_us = self._turn_us = now_us
+            if self.relay is not None:
+                self._borrower.note_heard_turn(frame.slot)
+            self._turns.note_heard_turn(frame.slot, sender)
+            if self._is_local_turn(sender):
+                self.uplink.voucher.note_neighbour(sender)
+            else:
+                self.uplink.voucher.note_relayed_evidence(sender, origin.time_us)
+            self.uplink.admission.note_turn(Congestion in map(type, frame.items))
+            exposure = 1.0 if self.relay is None else neighbours.compute_nearness(neighbour)
+            if sender in self.grid.initial_colours and self._backbone.has_dependent_radio(now_us):
+                exposure = DEPENDENT_EXPOSURE
+            parity = next((each for each in frame.items if isinstance(each, SessionParity)), None)
+            self._parity_requests.note_turn(parity, exposure, now_us)
+            self.uplink.note_turn(origin, parity is not None, now_us)
+            if self.relay is not None or neighbour is self._backbone.get_parent():
+                demand = MIN_NEARNESS
+        else:
+            self.uplink.voucher.note_neighbour(sender)
+            item_types = set(map(type, frame.items))  # A frame with other items needs no admission.
+            is_request = bool(item_types) and item_types <= {Digest, ParityRequest}
+            # Advertisements take idle slots, so they must not hold back the other extra frames.
+            is_advertisement = self._discovery.is_cut_off and item_types <= {Route}
+            if not is_advertisement or self.grid.get_kind(frame.slot) is SlotKind.WINDOW:
+                self.uplink.note_report(sender, frame.slot, is_request)
+            is_cut_off = now_us > self._turn_us + ABSENCE_LAPS * self.grid.turn_interval_us
+            needs_candidates = self._backbone.is_root or self._backbone.may_recruit_without_offer()
+            if sender in neighbours or needs_candidates or is_cut_off:
+                neighbours.note_frame(sender, margin_db, now_us)
+            if self.relay is not None:
+                demand = min(max(margin_db / FULL_DEMAND_MARGIN_DB, MIN_NEARNESS), 1)
+                if self.grid.get_kind(frame.slot) is SlotKind.WINDOW:
+                    self.relay.grants.cancel_request(sender)
+        if self.relay is not None:
+            self.relay.note_sender(sender, demand, now_us)
+        return Reception(origin, exposure, demand)
+
+    def _is_local_turn(self, sender: int) -> bool:
+        """A radio's turn may reach no repeater. Where those are heard, only theirs are proof."""
+        return self._backbone.hears_repeater and sender not in self.grid.initial_colours
+
+    def _receive_liveness_set(self, item: LivenessSet, frame: Frame, now_us: int) -> None:
+        uplink, tick = self.uplink, item.step * LIVENESS_STEP_US // TICK_US
+        if not frame.origin.is_turn:  # A radio vouches for owners whose evidence no turn brings.
+            rows = uplink.voucher.receive_vouched_set(item)
+            if self.relay is not None:
+                self.relay.rows.note_rows(rows, (), 0, now_us)
+        self._liveness.merge_set(item, now_us)
+        if frame.origin.is_turn:
+            if not (is_local := self._is_local_turn(frame.origin.sender)):
+                uplink.voucher.note_set(item)
+            if item.mask >> self._context.address & 1:
+                uplink.reporter.note_evidence(tick, is_local)
+            elif uplink.reporter.count_unheard_cycles(now_us) >= 1:
+                if lag := dict(item.exceptions).get(self._context.address):
+                    uplink.reporter.note_evidence(
+                        tick - lag * LIVENESS_STEP_US // TICK_US, is_local
+                    )
+                uplink.note_exceptions(item, frame.origin.time_us)
+
+    def _receive_shutdown(self, frame: Frame, reception: Reception, now_us: int) -> None:
+        origin, rows = frame.origin, frame.items[0]
+        session = self._state.sessions.get_session(origin.sender)
+        if session is None or session.session_id != origin.session_id or not isinstance(rows, Rows):
+            return
+        if (row := rows.rows[-1])[:2] == (origin.sender, Form.FULL):
+            end = SessionEnd(session, row.position, row.telemetry, row.text_sequences)
+            update = Update(end, self.grid.get_start_us(frame.slot))
+            self._entries.receive_update(update, reception, now_us)
+
+    def _receive_reservation(self, address: int, frame: Frame, now_us: int) -> None:
+        if frame.origin.is_turn:
+            self._window.backoff.note_grant(frame.slot, address == self._context.address)
+            if address == self._context.address and self._window.offered_entries:
+                self.uplink.add_token()
+            if self.relay is not None:
+                self.relay.grants.note_grant(address, frame.slot)
+        elif self.relay is not None:
+            self.relay.grants.note_request(address, now_us)
+
+    def _receive_beacon_item(
+        self, item: Route | TurnUsage, frame: Frame, margin_db: float, now_us: int
+    ) -> None:
+        neighbours, relay, sender = self._neighbours, self.relay, frame.origin.sender
+        neighbour = neighbours.get(sender) or neighbours.note_frame(sender, margin_db, now_us)
+        if isinstance(item, Route):
+            if self._backbone.note_route(sender, neighbour, item, now_us):
+                self._review_us = now_us
+            return
+        neighbour.usage, neighbour.usage_us = item, now_us
+        self._turns.note_usage(item, now_us)
+        if frame.origin.is_turn and relay is not None and sender in relay.queue.peers:
+            received_mask, lost_mask = self._turns.note_peer_usage(item, sender, frame.slot)
+            neighbour.missed_turn_count = self._turns.get_missed_count(sender)
+            if self._window.are_turns_lost and not self._turns.are_turns_lost():
+                self.uplink.announce_usage(None, now_us)
+            self._window.are_turns_lost = self._turns.are_turns_lost()
+            self._borrower.release_colours(lost_mask)
+            relay.note_received_turns(received_mask, sender, frame.slot)
+            if not relay.queue.has_parallel_paths():
+                relay.rows.note_lost_turns(lost_mask)
+
+    def _synchronize_clock(self, slot: int, request_us: int, now_us: int) -> bool:
+        """Return whether the frame was on time. One that sets the clock may be a replay."""
+        jump_us = self._clock.advance_to(self.grid.get_start_us(slot), request_us)
+        if (
+            jump_us >= self.grid.cycle_us + 2 * TICK_US
+        ):  # Longer than a restart of all nodes explains.
+            self._repair.request_own_topics()
+        if jump_us >= TICK_US:
+            self._state.owner.note_clock_jump(now_us)
+        if not self._has_clock:
+            self._has_clock = True
+            self._review_us = now_us + (0 if self._context.is_repeater else self.grid.lap_us)
+        return jump_us <= self.grid.get_deadline_us(slot) - self.grid.get_start_us(slot)
+
+    def _review_role(self, now_us: int) -> None:
+        context, grid, state = self._context, self.grid, self._state
+        if not self._has_clock:  # Start above the clocks of new nodes that are still listening.
+            self._has_clock = True
+            self._clock.advance_to(4 * CLOCK_LEASE_ROUNDS * grid.round_us, now_us)
+        self._review_us = now_us + round(grid.lap_us * context.rng.uniform(0.5, 1))
+        needs_lease, self._needs_lease = self._needs_lease, False
+        if (needs_lease or self._window.has_backlog(now_us)) and self._draw_lease(now_us):
+            self._backbone.renew_lease(now_us)
+        member_count = state.directory.count_members()
+        self._liveness.set_report_interval(grid.get_report_interval_us(member_count))
+        self.uplink.review_parent(self._turn_us, now_us)
+        self.uplink.review_evidence(now_us)
+        self._backbone.choose_route(now_us)
+        if context.address in grid.initial_colours:
+            state.publish_site(now_us)
+            self._repair.request_sites(now_us)
+        if (route := self._backbone.route) is not None:
+            self._repair.note_root(route.root_rank, now_us)
+        self._repair.is_relay = self._backbone.is_relay
+        if not self._backbone.is_relay:
+            self.relay, self._window.are_turns_lost = None, False
+        elif self.relay is None:
+            self.relay = Relay(
+                context,
+                grid,
+                self._clock,
+                state,
+                self._repair,
+                self._fragmenter,
+                self._session_coder,
+                self._parity_requests,
+                self._liveness,
+                now_us,
+            )
+            self._turns.start_relaying()
+            self._update_peers(self.relay, now_us)
+            state.new_entries += state.unacknowledged_entries.values()
+            state.new_entries += self._window.offered_entries.values()
+            self._window.offered_entries.clear()
+        if self.relay is not None:
+            self._session_coder.update_omitted_addresses(now_us)
+        self._entries.relay = self.relay
+        self._entries.review_overheard_ends(now_us)
+        self._repair.review_blocked_messages(now_us)
+        self._entries.request_missing_messages(now_us, self._budget.has_surplus(now_us))
+
+    def _has_unshared_row(self, rows: tuple[Row, ...], sender: int, now_us: int) -> bool:
+        """Return whether the parent lacks a held row whose owner can no longer supply it."""
+        route, replica = self._backbone.route, self._state.replica
+        if route is None or route.parent != sender:
+            return False
+        interval_us = self.grid.get_report_interval_us(self._state.directory.count_members())
+        return any(
+            replica.has_later_row(row)
+            for row in rows
+            if replica.heard_us[row.address] < now_us - LIVENESS_STEP_US - interval_us
+        )
+
+    def _draw_lease(self, now_us: int) -> bool:
+        """Only radios that have just won a window have a backlog. They share the free colours."""
+        relays = set(self._neighbours.list_relays(now_us))
+        weight = self._window.count_own_messages() / BACKLOG_ENTRY_COUNT
+        if weight >= 1:  # Unlike offers, those are not supplied by a radio that already relays.
+            relays.intersection_update(self.grid.repeaters)
+        if len(relays) >= MAX_SPARSE_COUNT:
+            return False
+        winner_count = SETTLE_ROUNDS * self.grid.lane_count / max(1, weight)
+        return self._context.rng.random() * winner_count < len(
+            self._turns.list_free_colours(now_us)
+        )
+
+    def _use_slot(self, activity: Activity, slot: int, now_us: int) -> None:
+        context, grid, uplink = self._context, self.grid, self.uplink
+        airtime_us = context.radio.airtime_us
+        frame, is_probe, is_advertisement = None, False, activity is Activity.ADVERTISEMENT
+        if activity is Activity.REPORT:
+            if self._is_report_early(now_us):
+                return
+            self._report_us = now_us
+            row = uplink.start_report(slot, now_us)
+            self._entries.review_overheard_messages(now_us)
+            if self.relay is not None:
+                self._queue_own_items(self.relay, row, now_us)
+                is_probe = not self._needs_own_report(now_us)
+                if is_probe and not self._claim_probe(now_us):
+                    is_advertisement = self._claim_advertisement(slot, False, now_us)
+                    if not is_advertisement:
+                        return
+            else:
+                is_advertisement = self._claim_advertisement(slot, row is not None, now_us)
+        if self._state.owner.session != self._boot_session and not self._state.owner.is_ended:
+            self._budget.revoke_initial_balance(now_us)  # It has heard of a lost session.
+        if self._budget.get_balance_us(now_us) < self._compute_min_balance_us(slot, now_us):
+            if activity is Activity.TURN and self.relay is not None and grid.are_turns_limited:
+                frame = self._build_liveness_turn(slot, now_us)
+        elif is_advertisement:
+            frame = self._build_advertisement(slot, now_us)
+        elif is_probe or activity is Activity.CLOCK_TURN:
+            frame = HeaderForm.WITH_CLOCK, self._envelope.create_body(HeaderForm.WITH_CLOCK, slot)
+        elif activity in (Activity.REPORT, Activity.EXTRA_REPORT):
+            frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
+        elif activity is Activity.WINDOW:
+            frame = self._build_window(slot, now_us)
+            if frame is None:
+                self._sense_us = now_us + airtime_us[0] // 2
+        elif self.relay is not None and (
+            (activity is Activity.TURN and not self._is_turn_needless(self.relay, now_us))
+            or (self._may_borrow(now_us) and self._borrower.borrow_turn(slot, self._free_colours))
+        ):
+            frame = self._build_turn(self.relay, slot, now_us)
+        if frame is None:
+            return
+        self._last_slot, (form, body) = slot, frame
+        if grid.get_kind(slot) is not SlotKind.REPORT:
+            self._has_free_window = body.origin.is_turn and not context.is_repeater
+        message_ids = self._fragmenter.list_message_ids(body.items)
+        transmission = self._envelope.seal_frame(form, slot, body, message_ids)
+        context.effects.transmission = transmission
+        lease_end_us = self._clock.stored_us + CLOCK_LEASE_ROUNDS * grid.round_us
+        if grid.get_start_us(slot) >= lease_end_us or self._budget.is_record_exact:
+            self._store_clock_us = now_us
+        self._budget.spend_airtime(now_us, airtime_us[len(transmission.payload)])
+
+    def _compute_min_balance_us(self, slot: int, now_us: int) -> int:
+        """A frame must leave airtime for the longer ones that carry messages, and for a stop."""
+        airtimes_us, kind = self.grid.airtimes_us, self.grid.get_kind(slot)
+        if self._state.owner.is_ended:
+            return airtimes_us[kind]
+        balance_us = airtimes_us[kind] + self._budget.notice_reserve_us
+        if self.relay is not None:
+            balance_us += self._budget.turn_jitter_us
+        # A radio's turns may reach no relay, so it can use one window between any two of them.
+        has_free_window = kind is SlotKind.WINDOW and self._has_free_window
+        if self.relay is not None and kind is not SlotKind.TURN and not has_free_window:
+            return balance_us + airtimes_us[SlotKind.TURN]
+        if kind is SlotKind.REPORT and self._window.has_due_entries(False, now_us):
+            return balance_us + airtimes_us[SlotKind.WINDOW]
+        return balance_us
+
+    def _is_report_early(self, now_us: int) -> bool:
+        """An echo takes a lap. Reports in every shorter cycle would use the backlog's reserve."""
+        return (
+            now_us < self._report_us + self.grid.lap_us
+            and not self._budget.has_surplus(now_us)
+            and not self._state.owner.is_ended
+        )
+
+    def _is_turn_needless(self, relay: Relay, now_us: int) -> bool:
+        """An isolated radio saves its airtime for the heal: a probe stands for one idle turn."""
+        return self._backbone.has_probed(now_us) and not relay.queue.list_keys()
+
+    def _is_sparse_relay(self) -> bool:
+        relay = self.relay
+        return (
+            relay is not None and bool(relay.queue.peers) and not relay.queue.has_parallel_paths()
+        )
+
+    def _claim_probe(self, now_us: int) -> bool:
+        """A repeater sends none, because it would destroy the reports that share its slot."""
+        may_probe = self._is_sparse_relay() and not self._context.is_repeater
+        return may_probe and self._discovery.claim_probe(now_us)
+
+    def _claim_advertisement(self, slot: int, has_row: bool, now_us: int) -> bool:
+        """Return whether to advertise in the own report `slot`. If it is needed, plan another.
+
+        A radio without a parent already looks for one, and a pending entry needs the airtime.
+        """
+        route = self._backbone.route
+        is_due = (
+            not self._context.is_repeater
+            and route is not None
+            and route.parent is not None
+            and not self._state.unacknowledged_entries
+            and self._budget.has_surplus(now_us)
+            and not self._backbone.needs_recruitment(now_us)
+            and self._discovery.claim_advertisement(route.root_rank, now_us)
+        )
+        if not is_due or (not has_row and self._discovery.is_slot_idle(slot, now_us)):
+            return is_due
+        if (idle_slot := self._discovery.draw_idle_slot(slot + 1, now_us)) is not None:
+            self._slots[Activity.ADVERTISEMENT] = idle_slot
+        return False
+
+    def _build_advertisement(self, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:
+        """A report has room for the clock or for the route. Another group may need either."""
+        route = self._backbone.get_advertisement(now_us)
+        body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
+        if route is not None and self._context.rng.random() < 0.5 and body.add_item(route):
+            return HeaderForm.WITH_SESSION, body
+        # On another clock, all report slots may coincide with that group's turns.
+        if (turn := self._turns.draw_idle_turn(slot, now_us)) is not None:
+            self._slots[Activity.CLOCK_TURN] = turn
+        return HeaderForm.WITH_CLOCK, self._envelope.create_body(HeaderForm.WITH_CLOCK, slot)
+
+    def _answer_hidden_relay(self, frame: Frame, now_us: int) -> None:
+        """Send the own claim in a window if the sender is a relay whose turns are not heard."""
+        is_probe_or_claim = not frame.items or TurnUsage in map(type, frame.items)
+        if is_probe_or_claim and frame.origin.sender not in self._neighbours.list_relays(now_us):
+            usage = self._turns.build_usage(frame.slot, self._backbone.is_resigning(now_us), now_us)
+            self.uplink.announce_usage(usage, now_us)
+
+    def _needs_recruiting_report(self, now_us: int) -> bool:
+        return not self._context.is_repeater and self._backbone.needs_recruitment(now_us)
+
+    def _needs_own_report(self, now_us: int) -> bool:
+        """A radio that relays also reports while no relay is known to receive its turns."""
+        return self._needs_recruiting_report(now_us) or (
+            not self._context.is_repeater
+            and (
+                self._window.are_turns_lost
+                or self.uplink.reporter.count_unheard_cycles(now_us) >= 1
+            )
+            and bool(self._neighbours.list_relays(now_us))
+        )
+
+    def _may_borrow(self, now_us: int) -> bool:
+        """A relay that hears no other may be cut off, so it saves its airtime."""
+        return (
+            self.relay is not None
+            and bool(self._free_colours)
+            and now_us < self._turn_us + ABSENCE_LAPS * self.grid.lap_us
+            and self.relay.has_backlog()
+            and self._budget.has_reserve(now_us)
+        )
+
+    def _queue_own_items(self, relay: Relay, row: Row | None, now_us: int) -> None:
+        if row is not None:
+            relay.rows.note_rows([row], [row], 0, now_us)
+        own_entries = []
+        for key, entry in list(self._state.unacknowledged_entries.items()):
+            held = self._state.store.entries[key]
+            if self._is_own_entry(entry):
+                own_entries.append(held)
+            elif (
+                held.received_us + self._repair.settle_us < now_us
+                and not self._window.are_turns_lost
+            ):
+                del self._state.unacknowledged_entries[key]  # It had a turn; digests do the rest.
+        if self._neighbours.list_relays(now_us):  # Only a relay can echo.
+            relay.repeat_entries(own_entries, now_us)
+
+    def _is_own_entry(self, entry: Entry) -> bool:
+        """The `owner` of a receipt is the message's sender, but its author is the recipient."""
+        if not isinstance(entry, Receipt):
+            return entry.owner == self._context.address
+        message = self._state.store.get_message(entry.id)
+        return message is None or message.recipient == self._context.address
+
+    def _build_window(self, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody] | None:
+        uplink, window, relay = self.uplink, self._window, self.relay
+        if (
+            uplink.find_window(slot, now_us)
+            and window.draw_access(slot, relay is not None, now_us)
+            and (frame := uplink.build_window(slot, now_us))
+        ):
+            if window.are_turns_lost:  # They were the only path for its subtree's evidence.
+                self._liveness.add_window_set(frame[1], now_us)
+            # A root without a neighbour may be on another clock, and its turns may all collide.
+            is_isolated = self._backbone.is_root and self._backbone.get_parent() is None
+            extra_bits = 8 * (HeaderForm.WITH_CLOCK.size_bytes - frame[0].size_bytes)
+            if is_isolated and frame[1].free_bits >= extra_bits:
+                return HeaderForm.WITH_CLOCK, frame[1]
+            return frame
+        if relay is None:
+            return None
+        body = self._envelope.create_body(HeaderForm.WITH_SESSION, slot)
+        return (HeaderForm.WITH_SESSION, body) if relay.fill_window(body, now_us) else None
+
+    def _update_peers(self, relay: Relay, now_us: int) -> None:
+        self._turns.peers = peers = self._backbone.list_peers(now_us)
+        relays = self._neighbours.list_relays(now_us)
+        relay.set_peers(peers, len(relays), now_us, len(relays.keys() - self.grid.repeaters))
+        relay.has_dependent_radio = self._backbone.has_dependent_radio(now_us)
+        self._turns.is_site_pending = relay.repeat_site(now_us)
+        self._window.is_echo_unlikely = (
+            not self._context.is_repeater
+            and len(relays.keys() & self.grid.repeaters) >= MAX_SPARSE_COUNT
+            and any(map(self._is_own_entry, self._state.unacknowledged_entries.values()))
+        )
+        self._window.are_turns_lost = self._turns.are_turns_lost()
+
+    def _build_turn(self, relay: Relay, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody]:
+        backbone, turns = self._backbone, self._turns
+        relay_count = len(self._neighbours.list_relays(now_us))
+        probability = max(BEACON_RELAY_COUNT / (1 + relay_count), MIN_BEACON_PROBABILITY)
+        turns.note_sent_turn(slot)
+        self._budget.draw_turn_jitter()
+        self._update_peers(relay, now_us)
+        is_resigning = backbone.is_resigning(now_us)
+        # Beside a backlog, one beacon in a lap is enough: a turn usage covers a whole lap.
+        has_room = now_us > self._beacon_due_us or not relay.queue.has_backlog()
+        is_beacon = (
+            turns.needs_beacon
+            or is_resigning
+            or self._envelope.has_lagging_neighbour
+            or self._state.owner.session.key in self._state.unacknowledged_entries
+            or backbone.needs_advertisement(now_us)
+            or (has_room and (backbone.is_root or self._context.rng.random() < probability))
+        )
+        form = HeaderForm.WITH_SESSION if relay.are_sessions_missing() else HeaderForm.SHORT
+        form = HeaderForm.WITH_CLOCK if is_beacon else form
+        body = self._envelope.create_body(form, slot)
+        # On a single path, the root's tick must cross every hop before the root times out.
+        needs_topology = is_beacon or (has_room and not relay.queue.has_parallel_paths())
+        if needs_topology:
+            self._beacon_due_us = now_us + self.grid.lap_us - self.grid.round_us
+            body.add_item(turns.build_usage(slot, is_resigning, now_us))
+        if self._window.are_turns_lost:
+            self.uplink.announce_usage(turns.build_usage(slot, is_resigning, now_us), now_us)
+        if is_beacon:
+            turns.needs_beacon = is_resigning
+        if needs_topology and (route := backbone.get_advertisement(now_us)) is not None:
+            body.add_item(route)
+            backbone.note_advertisement(True, now_us)
+        if relay.queue.has_parallel_paths() and self.uplink.admission.is_congested():
+            body.add_item(Congestion())
+        may_repeat = self._budget.has_surplus(now_us) and backbone.get_parent() is not None
+        relay.fill_turn(body, slot, may_repeat, now_us)
+        relay.note_sent_turn(body, slot, now_us)
+        if Reservation in map(type, body.items):  # This relay must listen in that window.
+            self._window.backoff.note_grant(slot, False)
+        # Among many relays, a colour that seems free is one whose senders collide here.
+        may_borrow = relay.has_backlog() and not relay.queue.has_parallel_paths()
+        self._free_colours = turns.list_free_colours(now_us) if may_borrow else []
+        return form, body
+
+    def _build_liveness_turn(self, slot: int, now_us: int) -> tuple[HeaderForm, FrameBody] | None:
+        """Return a short turn for evidence that cannot wait for the airtime of a whole one."""
+        form, radio = HeaderForm.WITH_SESSION, self._context.radio
+        body = self._envelope.create_body(form, slot)
+        balance_us = int(self._budget.get_balance_us(now_us)) - self._budget.notice_reserve_us
+        reserved_bits = 8 * (self.grid.get_size_bytes(slot) - radio.get_max_size_bytes(balance_us))
+        if not self._liveness.add_urgent_set(body, reserved_bits, now_us):
+            return None
+        self._turns.note_sent_turn(slot)
+        return form, body
+
+    def _offer_entry(self, held: HeldEntry, demand: float, now_us: int) -> None:
+        self._entries.offer_entry(held, demand, now_us)
+
+    def _receive_rows(self, item: Rows, frame: Frame, exposure: float, now_us: int) -> None:
+        state, sessions, origin, rows = self._state, self._state.sessions, frame.origin, item.rows
+        if origin.is_turn:
+            if not (is_local := self._is_local_turn(origin.sender)):
+                self.uplink.voucher.note_rows(rows)
+            owners = [row.address for row in rows if row.form]
+            self.uplink.reporter.relayed_row_count += len(owners)
+            is_bound = sessions.compute_check(frame.slot, owners) == item.session_check
+            if self.relay is not None:
+                unknown_count = len(sessions.list_unknown_owners([row.address for row in rows]))
+                is_stale = not (is_bound or all(map(state.is_session_fresh, owners)))
+                self.relay.note_session_differences(max(unknown_count, is_stale), len(rows))
+            if not is_bound:
+                state.replica.incomplete_owners.update(sessions.list_unknown_owners(owners))
+                if session := sessions.infer_session(frame.slot, owners, item.session_check):
+                    state.merge_entry(session, DISTANT_PAST_US, now_us)
+            for row in rows:
+                if row.address == self._context.address:
+                    self.uplink.reporter.note_echo(row, is_local)
+                    if is_bound and row.form:  # The check omits the sessions of heartbeats.
+                        state.acknowledge_row(row)
+        else:
+            is_bound = sessions.get_session_id(origin.sender) == origin.session_id
+            is_bound &= frame.has_predecessors or not any(row.form for row in rows[:-1])
+            self.uplink.note_rows(rows, frame.slot, now_us)
+        if not is_bound:  # The header of a turn still proves the session of its sender's own row.
+            has_own_row = (
+                origin.is_turn and sessions.get_session_id(origin.sender) == origin.session_id
+            )
+            rows = tuple(
+                row
+                if has_own_row and row.address == origin.sender
+                else Row(row.address, Form.HEARTBEAT, row.tick)
+                for row in rows
+            )
+        new_rows = state.merge_rows(rows, now_us)
+        if origin.is_turn and self._has_unshared_row(rows, origin.sender, now_us):
+            self._needs_lease = True
+        if self.relay is not None:
+            if not self.relay.queue.has_parallel_paths():
+                exposure *= SINGLE_PATH_EXPOSURE
+            self.relay.rows.note_rows(rows, new_rows, exposure, now_us)

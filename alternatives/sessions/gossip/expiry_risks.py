@@ -1,0 +1,58 @@
+"""A relay's estimate of how close its readers are to reporting each owner as gone.
+
+A risk grows exponentially with the age of the readers' evidence. Evidence in a turn, sent or
+overheard, lowers it for the share of the readers that the turn is taken to reach.
+"""
+
+from collections.abc import Iterable
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from alternatives.sessions.cells.rows import TICK_US
+from alternatives.sessions.wire.frames import LIVENESS_STEP_US, Item, LivenessSet, Rows
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+
+# journal/bug-false-gone.md has the measurements behind these.
+UNIT_RISK_AGE_STEPS = 7  # With older evidence, a reader that is cut off soon reports falsely.
+DOUBLING_STEPS = 1.5
+MAX_AGE_STEPS = 12  # Also stands for no evidence.
+MISS_SHARE = 0.5  # Higher than for a radio in range: the next relays must have the evidence too.
+
+
+def _compute_risks(ages_steps: ArrayLike) -> NDArray[np.float64]:
+    return np.exp2((np.asarray(ages_steps, np.float64) - UNIT_RISK_AGE_STEPS) / DOUBLING_STEPS)
+
+
+class ExpiryRisks:
+    def __init__(self) -> None:
+        self._risks = np.full(MAX_NODE_COUNT, np.inf)
+        self._step = -1  # Of the mesh clock, at which `_risks` hold.
+
+    def note_turn(self, items: Iterable[Item], exposure: float, mesh_us: int) -> None:
+        self._advance_to(mesh_us // LIVENESS_STEP_US)
+        steps = np.full(MAX_NODE_COUNT, -np.inf)
+        for item in items:
+            if isinstance(item, LivenessSet):
+                steps[item.span.start : item.span.stop] = item.step
+                for address, lag in item.exceptions:
+                    steps[address] -= lag or np.inf
+            elif isinstance(item, Rows):
+                for address, _, tick, *_ in item.rows:
+                    steps[address] = max(steps[address], tick * TICK_US / LIVENESS_STEP_US)
+        addresses = np.flatnonzero(steps > self._step - MAX_AGE_STEPS)
+        gains = self._risks[addresses] - _compute_risks(self._step - steps[addresses])
+        self._risks[addresses] -= np.maximum(0, gains) * (1 - MISS_SHARE**exposure)
+
+    def compute_gains(self, steps: NDArray[np.int64], frame_step: int) -> NDArray[np.float64]:
+        """Return the risks that evidence of `steps` would remove. A step of -1 is no evidence."""
+        self._advance_to(frame_step)
+        ages_steps = np.minimum(frame_step - steps, MAX_AGE_STEPS)
+        gains: NDArray[np.float64] = self._risks[: len(steps)] - _compute_risks(ages_steps)
+        return gains.clip(min=0)
+
+    def _advance_to(self, step: int) -> None:
+        if step > self._step:
+            factor = 2 ** (min(step - self._step, MAX_AGE_STEPS) / DOUBLING_STEPS)
+            max_risk = _compute_risks(min(step + 1, MAX_AGE_STEPS))
+            self._risks, self._step = np.minimum(self._risks * factor, max_risk), step

@@ -1,0 +1,238 @@
+"""Liveness sets, which renew the evidence of hundreds of owners in a few bytes.
+
+A set dates most owners of an address range to one tick, and lists the older ones with their ages.
+A set without ages omits them, so it can be newer.
+Ticks are rounded alike on all relays, so evidence loses nothing more from relay to relay.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from alternatives.sessions.access.slots import get_slot_grid
+from alternatives.sessions.cells.replica import GONE_TIMEOUT_US, MIN_CATCH_UP_US, Replica
+from alternatives.sessions.clock import MeshClock
+from alternatives.sessions.context import NodeContext
+from alternatives.sessions.gossip.expiry_risks import ExpiryRisks
+from alternatives.sessions.wire.frame_codec import FrameBody
+from alternatives.sessions.wire.frames import LIVENESS_STEP_US, LivenessSet
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+
+LIVENESS_SIZE_BITS = 100
+# An older set is shorter, because it has fewer exceptions. One of this age still has a third of the
+# timeout in which to reach every reader.
+MAX_AGE_STEPS = 10
+SAFE_AGE_STEPS = 4  # Newer sets are sent less often: the rows have brought nearly all evidence.
+# A set of this age may take one bit for each owner. With older evidence, a reader that leaves the
+# range would report owners as gone after half of the timeout.
+URGENT_AGE_STEPS = 6
+USELESS_AGE_STEPS = 8  # Among many relays, nearly every reader has newer evidence than such a set.
+REPLACEMENT_AGE_STEPS = URGENT_AGE_STEPS - 1  # Of the set without ages that is sent instead,
+REPLACEMENT_SHARE = 0.75  # in this share of the turns. The others tell stale owners their lags.
+MIN_GAIN_PER_BIT = 0.1  # The expiry risk that a set without ages must remove.
+EXCEPTION_SIZE_BITS = 5  # Beside the logarithm of the distance to the previous one.
+LAG_SIZE_BITS = 3  # Of those. A set in which no exception has a lag omits them.
+HEADER_SIZE_BITS = 28
+CATCH_UP_CYCLES = 3  # At a capture rate of 80%, under 1% of the owners lose so many reports.
+SENDER_COUNT = 6  # Of the relays that a node hears, so many send a set in a lap.
+SENDER_AGE_RANGE_STEPS = (5, 9)  # Over these ages of a set with lags, ever fewer relays send it.
+MAX_PART_COUNT = 16  # Then a reader hears of each owner about once in a step, whatever it costs.
+
+
+def _estimate_size_bits(steps: NDArray[np.int64], step: int) -> float:
+    """Return the size of the exceptions of a set. In `steps`, -1 means no evidence."""
+    older = np.flatnonzero(steps < step)
+    sizes_bits = EXCEPTION_SIZE_BITS + np.log2(np.diff(older, prepend=-1))
+    bitmap_bits = min(len(steps), sizes_bits.sum() - LAG_SIZE_BITS * len(older))
+    # The owners of a run that has no evidence share one exception.
+    sizes_bits[1:] *= (np.diff(older) > 1) | (steps[older[1:]] >= 0) | (steps[older[:-1]] >= 0)
+    has_lags = (steps[older] >= 0).any()
+    return float(sizes_bits.sum() if has_lags else min(sizes_bits.sum(), bitmap_bits))
+
+
+def _choose_step(
+    steps: NDArray[np.int64], frame_step: int, limits_bits: tuple[float, int]
+) -> tuple[int, float]:
+    """Return the newest step whose set fits, or else the oldest, and the size of its exceptions."""
+    for age in range(1, MAX_AGE_STEPS + 1):
+        size_bits = _estimate_size_bits(steps, frame_step - age)
+        limit_bits = np.interp(age, (SAFE_AGE_STEPS, URGENT_AGE_STEPS), limits_bits)
+        if size_bits <= limit_bits - HEADER_SIZE_BITS:
+            break
+    return frame_step - age, size_bits
+
+
+def _get_span(end: int, part: int, part_count: int) -> range:
+    return range(end * part // part_count, end * (part + 1) // part_count)
+
+
+def _build_set(steps: NDArray[np.int64], step: int, span: range) -> LivenessSet:
+    exceptions = tuple(
+        (address, step - int(steps[address]) if steps[address] >= 0 else 0)
+        for address in np.flatnonzero(steps < step).tolist()
+        if address in span
+    )
+    return LivenessSet(step, span, exceptions)
+
+
+class Liveness:
+    def __init__(self, context: NodeContext, clock: MeshClock, replica: Replica) -> None:
+        self._context = context
+        self._clock = clock
+        self._replica = replica
+        self._grid = get_slot_grid(context.network)
+        self.set_report_interval(self._grid.cycle_us)
+        self.relay_count = 0  # The other relays that this node hears.
+        self.risks = ExpiryRisks()
+        self._merged_masks: dict[int, int] = {}  # By step: the owners that sets have dated to it.
+        self._sent_steps: NDArray[np.int64] | None = None  # Of the last exact set.
+        self._has_yielded = False  # The last whole turn left out its exact set for a message.
+        self._may_send_urgent_set = False
+
+    def set_report_interval(self, interval_us: int) -> None:
+        catch_up_us = MIN_CATCH_UP_US + CATCH_UP_CYCLES * interval_us
+        self._replica.catch_up_us = min(catch_up_us, GONE_TIMEOUT_US)
+
+    def merge_set(self, item: LivenessSet, now_us: int) -> None:
+        masks = self._merged_masks
+        if item.step not in masks and len(masks) > MAX_AGE_STEPS:
+            del masks[min(masks)]
+        new_mask = item.mask & ~masks.get(item.step, 0)
+        masks[item.step] = masks.get(item.step, 0) | new_mask
+        evidence_us = item.step * LIVENESS_STEP_US - self._clock.offset_us
+        if new_mask:
+            bits = np.frombuffer(
+                new_mask.to_bytes(new_mask.bit_length() // 8 + 1, "little"), np.uint8
+            )
+            addresses = np.flatnonzero(np.unpackbits(bits, bitorder="little")).tolist()
+            self._replica.note_evidence(addresses, evidence_us, now_us)
+        heard_us = self._replica.heard_us
+        for address, lag in item.exceptions:
+            if lag and heard_us[address] < (time_us := evidence_us - lag * LIVENESS_STEP_US):
+                self._replica.note_evidence((address,), time_us, now_us)
+
+    def add_set(
+        self, body: FrameBody, now_us: int, message_bits: int = 0, longest_bits: int = 0
+    ) -> None:
+        """Add a set without ages if readers need one, or else the newest with ages that fits.
+
+        In half of the turns, a long set leaves `message_bits` free. So does an exact set with
+        `longest_bits`, the room that the longest of those messages needs.
+        """
+        rng, frame_step = self._context.rng, body.origin.time_us // LIVENESS_STEP_US
+        steps = self._compute_steps(now_us)
+        end, reserved_bits = len(steps), body.free_bits // 2
+        if self._grid.are_turns_limited:
+            room_bits = 0 if self._has_yielded else longest_bits
+            is_added = self._add_exact_set(body, steps, max(reserved_bits, room_bits))
+            self._has_yielded = not is_added and room_bits > reserved_bits
+            self._may_send_urgent_set = is_added or self._has_yielded
+            if is_added:
+                self._sent_steps = steps
+                return
+        max_size_bits = min(end, body.free_bits // 2)
+        if max_size_bits > body.free_bits - message_bits and rng.random() < 0.5:
+            max_size_bits = body.free_bits - message_bits
+            if max_size_bits >= LIVENESS_SIZE_BITS:
+                reserved_bits = message_bits  # The set may be longer than its estimate.
+        max_size_bits = max(max_size_bits, LIVENESS_SIZE_BITS)
+        if self._add_partial_set(body, steps, max_size_bits) or frame_step < MAX_AGE_STEPS:
+            return
+        # Many relays send the same set. Fewer and longer ones take as many bits, and are newer.
+        share = min(1, SENDER_COUNT / (1 + self.relay_count))
+        limits_bits = min(LIVENESS_SIZE_BITS / share, max_size_bits), max_size_bits
+        step, size_bits = _choose_step(steps, frame_step, limits_bits)
+        age = frame_step - step
+        share = np.interp(age, SENDER_AGE_RANGE_STEPS, (share, share**2))
+        if rng.random() > share * min(age / SAFE_AGE_STEPS, 1) ** 2:
+            return
+        is_useless = age >= USELESS_AGE_STEPS and self.relay_count >= SENDER_COUNT
+        if is_useless and rng.random() < REPLACEMENT_SHARE:
+            # Many silent owners have aged the set. A weak reader, which misses most rows, needs
+            # a newer one, although the expiry risks do not show that.
+            step = frame_step - REPLACEMENT_AGE_STEPS
+            steps = np.where(steps < step, -1, step)
+            size_bits = _estimate_size_bits(steps, step)
+        part_count = min(int(size_bits // (max_size_bits - HEADER_SIZE_BITS)) + 1, MAX_PART_COUNT)
+        while part_count <= end:
+            span = _get_span(end, rng.randrange(part_count), part_count)
+            if self._add_to_turn(body, _build_set(steps, step, span), reserved_bits):
+                return
+            part_count *= 2
+
+    def add_urgent_set(self, body: FrameBody, reserved_bits: int, now_us: int) -> bool:
+        """Add an exact set if it renews evidence that expires soon; return whether it is added."""
+        if self._sent_steps is None or not self._may_send_urgent_set:
+            return False
+        steps = self._compute_steps(now_us)
+        # Readers count the timeout of an owner without evidence from their boot.
+        sent_steps = np.full(MAX_NODE_COUNT, self._clock.offset_us // LIVENESS_STEP_US)
+        sent_steps[: len(self._sent_steps)] = np.maximum(self._sent_steps, sent_steps[0])
+        sent_steps = sent_steps[: len(steps)]
+        is_expiring = sent_steps <= body.origin.time_us // LIVENESS_STEP_US - MAX_AGE_STEPS
+        if not (is_expiring & (steps > sent_steps)).any():
+            return False
+        if is_added := self._add_exact_set(body, steps, reserved_bits):
+            # The next turn is a whole one, so that messages do not starve.
+            self._sent_steps, self._may_send_urgent_set = steps, False
+        return is_added
+
+    def add_window_set(self, body: FrameBody, now_us: int) -> None:
+        """Add the newest set of all owners that fits into the free bits of `body`, if any."""
+        steps, frame_step = self._compute_steps(now_us), body.origin.time_us // LIVENESS_STEP_US
+        if frame_step >= MAX_AGE_STEPS:
+            step, _ = _choose_step(steps, frame_step, (body.free_bits, body.free_bits))
+            body.add_item(_build_set(steps, step, range(len(steps))))
+
+    def compute_gains(self, now_us: int) -> NDArray[np.float64]:
+        """Return, by address, the expiry risk that this node's evidence would remove."""
+        frame_step = (now_us + self._clock.offset_us) // LIVENESS_STEP_US
+        return self.risks.compute_gains(self._compute_steps(now_us), frame_step)
+
+    def _add_exact_set(self, body: FrameBody, steps: NDArray[np.int64], reserved_bits: int) -> bool:
+        """Add a set with the age of every owner; return whether it fits.
+
+        Where turns are minutes apart, evidence that each hop dates to an older step expires.
+        """
+        step = max(0, body.origin.time_us // LIVENESS_STEP_US - 1)
+        return self._add_to_turn(body, _build_set(steps, step, range(len(steps))), reserved_bits)
+
+    def _add_partial_set(
+        self, body: FrameBody, steps: NDArray[np.int64], max_size_bits: int
+    ) -> bool:
+        """Add the set without ages that removes the most risk for each bit; return whether any."""
+        frame_step = body.origin.time_us // LIVENESS_STEP_US
+        best_gain, best_choice = MIN_GAIN_PER_BIT, None
+        for step in range(max(0, frame_step - MAX_AGE_STEPS + 1), frame_step):
+            set_steps = np.where(steps < step, -1, step)
+            gains = self.risks.compute_gains(set_steps, frame_step)
+            if gains.sum() <= best_gain * HEADER_SIZE_BITS:
+                continue
+            size_bits = _estimate_size_bits(set_steps, step)
+            part_count = int(size_bits // (max_size_bits - HEADER_SIZE_BITS)) + 1
+            for part in range(part_count):
+                span = _get_span(len(steps), part, part_count)
+                part_bits = size_bits / part_count + HEADER_SIZE_BITS
+                if (gain := gains[span.start : span.stop].sum() / part_bits) > best_gain:
+                    best_gain, best_choice = gain, (set_steps, step, span)
+        if best_choice is None:
+            return False
+        set_steps, step, span = best_choice
+        reserved_bits = max(0, body.free_bits - max_size_bits)
+        while span and not self._add_to_turn(
+            body, _build_set(set_steps, step, span), reserved_bits
+        ):
+            span = span[: len(span) * 7 // 8]  # The size was only an estimate.
+        return bool(span)
+
+    def _add_to_turn(self, body: FrameBody, item: LivenessSet, reserved_bits: int) -> bool:
+        if is_added := body.add_item(item, None, reserved_bits):
+            self.risks.note_turn([item], 1, body.origin.time_us)
+        return is_added
+
+    def _compute_steps(self, now_us: int) -> NDArray[np.int64]:
+        """Return the step of each owner's evidence, or -1, up to the last owner that has any."""
+        heard_us = np.array(self._replica.heard_us)
+        heard_us[self._context.address] = now_us
+        is_live = heard_us > now_us - GONE_TIMEOUT_US
+        end = int(np.flatnonzero(is_live)[-1]) + 1
+        return np.where(is_live, (heard_us + self._clock.offset_us) // LIVENESS_STEP_US, -1)[:end]

@@ -1,0 +1,197 @@
+"""Which row an owner reports, judged by the echoes of its earlier reports."""
+
+from alternatives.sessions.access.slots import SlotGrid
+from alternatives.sessions.cells.replica import GONE_TIMEOUT_US
+from alternatives.sessions.cells.rows import TICK_US, Cell, Form, Row
+from alternatives.sessions.context import SECOND_US, NodeContext
+from alternatives.sessions.entries import Session
+from alternatives.sessions.gossip.liveness import MAX_AGE_STEPS
+from alternatives.sessions.state import ReplicatedState
+from alternatives.sessions.store import CELLS_TOPIC, get_bucket_scope
+from alternatives.sessions.wire.frames import LIVENESS_STEP_US, PREDECESSOR_COUNT
+
+# A full row is twice as long as a fix. Each this much of a cycle adds a cycle between full rows.
+FULL_ROW_CYCLE_US = 35 * SECOND_US
+MAX_FULL_ROW_CYCLE_COUNT = 4
+HEARTBEAT_CYCLES = 0.6  # Under the shortest time between two of an owner's slots, after rounding.
+MAX_UNECHOED_COUNT = 3  # At a capture rate of 80%, under 1% of the owners lose so many by chance.
+MAX_UNECHOED_US = GONE_TIMEOUT_US // 3  # Even while the turns have no room for rows.
+FIRST_SET_US = (MAX_AGE_STEPS + 2) * LIVENESS_STEP_US  # In a cold start, most echoes come by then.
+IDLE_TIMEOUT_US = TICK_US + TICK_US // 4  # Without a fix for this long, the client has stopped.
+
+
+class Reporter:
+    def __init__(self, context: NodeContext, grid: SlotGrid, state: ReplicatedState) -> None:
+        self._address = context.address
+        self._grid = grid
+        self._state = state
+        # Only where owners share slots do the predecessors' fixes need the room of a full row.
+        cycle_count = round(min(grid.cycle_us / FULL_ROW_CYCLE_US, grid.lane_count))
+        self._full_row_cycle_count = min(max(1, cycle_count), MAX_FULL_ROW_CYCLE_COUNT)
+        interval_us = HEARTBEAT_CYCLES * grid.cycle_us
+        self._heartbeat_tick_count = round(interval_us / TICK_US + 0.5)
+        self._session = state.owner.session
+        self._echoed_tick = -1
+        self._propagated_tick = -1  # The same, without the echoes that may not have left this area.
+        self._announced_us = 0  # When the relays last seemed to lack a predecessor's session.
+        self._predecessor_reports: dict[int, tuple[Row, int]] = {}
+        self._echoed_position: Cell | None = None
+        self._echoed_full_row: Row | None = None
+        self._is_full_row_due = False
+        self._is_full_row_lost = False  # Then the next cycle has another, once.
+        self._unechoed_count = 0  # Of the reports with cells, since a relay last sent any of them.
+        self.relayed_row_count = 0  # Of any owner's rows with cells, in the turns since then.
+        self.listed_session: Session | None = None  # The last one in a repeater's parity.
+        self._announced_row_count = 0  # `relayed_row_count` at the last repeated announcement.
+        self._unechoed_us = 0  # The cycle after the first report that `_unechoed_count` counts.
+        self._partial_echo_count = 0  # Successive reports whose telemetry no echo had.
+        self.fix_us = 0  # When the client last wrote a position, changed or not.
+        self.unechoed_row: Row | None = None  # The last report.
+
+    def start_cycle(self, slot: int, now_us: int) -> None:
+        if self.unechoed_row is not None and self.unechoed_row.form is not Form.HEARTBEAT:
+            self._unechoed_count += 1
+        if self._unechoed_count <= 1:
+            self._unechoed_us = now_us
+        is_overdue = now_us > self._unechoed_us + MAX_UNECHOED_US
+        if self._unechoed_count >= MAX_UNECHOED_COUNT and (
+            (is_overdue and self.listed_session is not self._state.owner.session)
+            or self._have_turns_had_room(MAX_UNECHOED_COUNT, now_us, self._announced_row_count)
+        ):
+            # The relay that acknowledged the session may have resigned without passing it on.
+            self._unechoed_count = 0
+            self._announced_row_count = self.relayed_row_count
+            self._state.take_custody(self._state.owner.session)
+        # Staggered by address: by each owner's own timer, full rows would coincide.
+        phase = (
+            self._grid.get_cycle(self._address, slot)
+            + get_bucket_scope(CELLS_TOPIC, self._address).prefix
+        )
+        self._is_full_row_due |= phase % self._full_row_cycle_count == 0 or self._is_full_row_lost
+        self._is_full_row_lost = False
+
+    def choose_row(self, now_us: int) -> Row | None:
+        """Return the row that is due, if any."""
+        state = self._state
+        if self._session is not state.owner.session:
+            self._session = state.owner.session
+            self._echoed_position = self._echoed_full_row = None
+            self._partial_echo_count = 0
+        row, echoed = state.get_row(self._address, Form.FULL, now_us), self._echoed_full_row
+        if self._is_flush_due(row, now_us) or (self._is_full_row_due and row != echoed):
+            return row
+        if row.position != self._echoed_position:
+            return state.get_row(self._address, Form.FIX, now_us)
+        is_due = row.tick >= self._echoed_tick + self._heartbeat_tick_count
+        return Row(self._address, Form.HEARTBEAT, row.tick) if is_due else None
+
+    def count_unheard_cycles(self, now_us: int) -> float:
+        """Return for how many cycles beyond its heartbeat interval this owner has had no echo."""
+        tick_count = self._count_unheard_ticks(now_us) - self._heartbeat_tick_count
+        cycle_us = max(self._grid.cycle_us, self._grid.turn_interval_us, 2 * TICK_US)
+        return min(tick_count * TICK_US, now_us) / cycle_us
+
+    def get_unheard_us(self, now_us: int) -> int:
+        """Return the age of the newest evidence of this owner that distant readers can have."""
+        tick_count = self._count_unheard_ticks(now_us) + self._echoed_tick - self._propagated_tick
+        return min(tick_count * TICK_US, now_us)
+
+    def is_expiring(self, now_us: int) -> bool:
+        """Return whether half of the gone timeout has passed without an echo."""
+        is_overdue = GONE_TIMEOUT_US // 2 < self.get_unheard_us(now_us) < GONE_TIMEOUT_US
+        return is_overdue and now_us > FIRST_SET_US
+
+    def needs_retry(self) -> bool:
+        """Return whether the last report seems lost. Lost telemetry first waits for a cycle."""
+        row = self.unechoed_row
+        return row is not None and (
+            row.tick > self._echoed_tick + 1
+            or row.position not in (None, self._echoed_position)
+            or self._partial_echo_count >= MAX_UNECHOED_COUNT
+        )
+
+    def needs_window(self, now_us: int) -> bool:
+        """Return whether cells lack an echo that no later report is likely to get them."""
+        row = self._state.get_row(self._address, Form.FULL, now_us)
+        is_due = self._is_flush_due(row, now_us) or self._partial_echo_count >= MAX_UNECHOED_COUNT
+        return is_due and self._have_turns_had_room(1, now_us)
+
+    def note_evidence(self, tick: int, is_local: bool = False) -> None:
+        """Take a relay's evidence of this owner. If `is_local`, the repeaters may lack it."""
+        self._echoed_tick = max(self._echoed_tick, tick)
+        if not is_local:
+            self._propagated_tick = max(self._propagated_tick, tick)
+
+    def note_announcement(self, owner: int, now_us: int) -> None:
+        if 0 < self._address - owner <= PREDECESSOR_COUNT:
+            self._announced_us = now_us
+
+    def note_report(self, rows: tuple[Row, ...], now_us: int) -> None:
+        for row in rows:
+            if 0 < self._address - row.address <= PREDECESSOR_COUNT:
+                self._predecessor_reports[row.address] = (row, now_us)
+
+    def list_predecessor_rows(self, now_us: int) -> tuple[Row, ...]:
+        """Return the rows of the last slots, which a relay may capture from this owner instead."""
+        rows = []
+        # A relay that holds other sessions of the predecessors could not open a frame with fixes.
+        has_fixes = (
+            now_us > self._announced_us + self._grid.cycle_us / 2
+            and self.count_unheard_cycles(now_us) < 1
+        )
+        for address, (row, heard_us) in sorted(self._predecessor_reports.items()):
+            if now_us - heard_us < 2 * self._grid.round_us:
+                fix = self._state.get_row(address, Form.FIX, now_us)
+                is_new = (
+                    row.position is not None
+                    and fix.tick > row.tick - self._heartbeat_tick_count - 1
+                )
+                rows.append(fix if is_new and has_fixes else Row(address, Form.HEARTBEAT, row.tick))
+        return tuple(rows)
+
+    def note_echo(self, row: Row, is_local: bool = False) -> None:
+        self.note_evidence(row.tick, is_local)
+        if row.form is not Form.HEARTBEAT:
+            # A repeat of an earlier row proves the session, but is no echo of the last report.
+            if self.unechoed_row is None or row.tick >= self.unechoed_row.tick - (
+                row.form is Form.FIX
+            ):
+                self.relayed_row_count = 0
+            self._unechoed_count, self._announced_row_count = 0, self.relayed_row_count
+        if row.form is Form.FULL and row.tick >= (self._echoed_full_row or row).tick:
+            if row.telemetry != self._get_echoed_telemetry():
+                self._partial_echo_count, self._is_full_row_lost = 0, False
+            self._echoed_full_row = row
+        if row.position and (not self._echoed_position or row.position > self._echoed_position):
+            self._echoed_position = row.position
+        sent = self.unechoed_row
+        if sent is None or (sent.position and sent.position != self._echoed_position):
+            return
+        # A busy relay echoes a full row as a fix. An idle owner waits for its last telemetry.
+        if row.tick < sent.tick - (row.form is Form.FIX):
+            return
+        is_partial = sent.form is Form.FULL and sent.telemetry != self._get_echoed_telemetry()
+        if is_partial:
+            # The echo may be of a successor's report, which repeats no telemetry.
+            if self._partial_echo_count >= MAX_UNECHOED_COUNT:
+                return
+            self._partial_echo_count += 1
+        self.unechoed_row = None
+        self._is_full_row_due &= sent.form is not Form.FULL
+        self._is_full_row_lost |= is_partial and self._partial_echo_count == 1
+
+    def _have_turns_had_room(self, report_count: int, now_us: int, skip_count: int = 0) -> bool:
+        """In a cold start or under overload, the cells of most owners get no echo."""
+        since_us = now_us - GONE_TIMEOUT_US
+        live_count = sum(each > since_us for each in self._state.replica.heard_us)
+        return self.relayed_row_count - skip_count >= report_count * live_count
+
+    def _is_flush_due(self, row: Row, now_us: int) -> bool:
+        is_idle, echoed = now_us > self.fix_us + IDLE_TIMEOUT_US, self._echoed_full_row
+        return is_idle and (echoed is None or row[3:5] != echoed[3:5])
+
+    def _count_unheard_ticks(self, now_us: int) -> int:
+        return self._state.get_row(self._address, Form.HEARTBEAT, now_us).tick - self._echoed_tick
+
+    def _get_echoed_telemetry(self) -> Cell | None:
+        return None if self._echoed_full_row is None else self._echoed_full_row.telemetry

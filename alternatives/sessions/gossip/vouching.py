@@ -1,0 +1,81 @@
+"""Evidence that a radio passes on for a neighbour whose own frames reach no relay."""
+
+from collections.abc import Sequence
+
+from alternatives.sessions.cells.replica import GONE_TIMEOUT_US, Replica
+from alternatives.sessions.cells.rows import TICK_US, Form, Row
+from alternatives.sessions.clock import MeshClock
+from alternatives.sessions.context import NodeContext
+from alternatives.sessions.wire.frame_codec import FrameBody
+from alternatives.sessions.wire.frames import LIVENESS_STEP_US, LivenessSet
+
+STALE_AGE_US = GONE_TIMEOUT_US // 3  # Longer than the cycle of the largest mesh.
+MIN_GAIN_US = 2 * LIVENESS_STEP_US  # Rounding to a step takes up to half of it.
+MAX_SET_COUNT = 3  # A third of a window. A report has room for one.
+
+
+class Voucher:
+    def __init__(self, context: NodeContext, clock: MeshClock, replica: Replica) -> None:
+        self._context = context
+        self._clock = clock
+        self._heard_us = replica.heard_us
+        # The newest evidence in any turn, of the neighbours that this node has heard since.
+        self._relayed_us: dict[int, int] = {}
+
+    def note_neighbour(self, address: int) -> None:
+        """Take a frame outside the turns, before its evidence is merged."""
+        self._relayed_us.setdefault(address, max(0, self._heard_us[address]))
+
+    def receive_vouched_set(self, item: LivenessSet) -> list[Row]:
+        """Take a set outside the turns, before it is merged; return the heartbeats to pass on.
+
+        A set of many owners yields only those whose evidence it renews by `MIN_GAIN_US`.
+        """
+        rows, lags = [], dict(item.exceptions)
+        for address in item.span:
+            if address == self._context.address:
+                continue
+            mesh_us = (item.step - lags.get(address, 0)) * LIVENESS_STEP_US
+            gain_us = mesh_us - self._clock.offset_us - self._heard_us[address]
+            if lags.get(address) != 0 and (len(item.span) == 1 or gain_us >= MIN_GAIN_US):
+                self.note_neighbour(address)
+                rows.append(Row(address, Form.HEARTBEAT, mesh_us // TICK_US))
+        return rows
+
+    def note_rows(self, rows: Sequence[Row]) -> None:
+        for row in rows:
+            if row.address in self._relayed_us:
+                self.note_relayed_evidence(row.address, row.tick * TICK_US)
+
+    def note_set(self, item: LivenessSet) -> None:
+        for address in [each for each in self._relayed_us if item.mask >> each & 1]:
+            self.note_relayed_evidence(address, item.step * LIVENESS_STEP_US)
+
+    def note_relayed_evidence(self, address: int, mesh_us: int) -> None:
+        if (relayed_us := self._relayed_us.pop(address, None)) is not None:
+            relayed_us = max(relayed_us, mesh_us - self._clock.offset_us)
+            if relayed_us + LIVENESS_STEP_US < self._heard_us[address]:
+                self._relayed_us[address] = relayed_us
+
+    def add_sets(
+        self,
+        body: FrameBody,
+        reserved_bits: int,
+        now_us: int,
+        max_count: int | None = MAX_SET_COUNT,
+    ) -> None:
+        """Add a set of one owner for the neighbours whose relayed evidence it renews the most."""
+        addresses = [
+            address
+            for address, relayed_us in self._relayed_us.items()
+            if relayed_us < now_us - STALE_AGE_US
+            and self._heard_us[address] > max(relayed_us, now_us - GONE_TIMEOUT_US) + MIN_GAIN_US
+        ]
+        # The jitter keeps the neighbours of several such owners from all choosing the same one.
+        rng = self._context.rng
+        gains_us = {each: self._heard_us[each] - self._relayed_us[each] for each in addresses}
+        addresses.sort(key=lambda each: rng.random() * MIN_GAIN_US - gains_us[each])
+        for address in addresses[:max_count]:
+            step = (self._heard_us[address] + self._clock.offset_us) // LIVENESS_STEP_US
+            if (item := LivenessSet(step, range(address, address + 1), ())) not in body.items:
+                body.add_item(item, None, reserved_bits)

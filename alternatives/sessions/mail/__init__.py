@@ -1,0 +1,1 @@
+"""Messages: the rings that hold them, the outbox and ordered delivery."""

@@ -1,0 +1,1 @@
+"""The wire format: frame structures, their bit coding, and authenticated encryption."""
