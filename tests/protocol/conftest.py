@@ -5,6 +5,7 @@ import pytest
 from cellmesh.protocol.provisioning import Enrolment, NodeKind, provision_network
 from cellmesh.scenario.model import RadioConfig
 from cellmesh.simulation.provisioning import create_radio_settings
+from tests.support.protocol_stack import ProtocolStack, Timeline
 from tests.support.small_mesh import start_mesh
 
 __all__ = ["start_mesh"]
@@ -28,3 +29,33 @@ def provisionings():
 @pytest.fixture(scope="session")
 def network(provisionings):
     return provisionings["ana"].network
+
+
+@pytest.fixture
+def timeline():
+    return Timeline()
+
+
+@pytest.fixture
+def ana(provisionings, timeline):
+    return ProtocolStack(provisionings["ana"], timeline)
+
+
+@pytest.fixture
+def ben(provisionings, timeline):
+    return ProtocolStack(provisionings["ben"], timeline)
+
+
+@pytest.fixture
+def cho(provisionings, timeline):
+    return ProtocolStack(provisionings["cho"], timeline)
+
+
+@pytest.fixture
+def dee(provisionings, timeline):
+    return ProtocolStack(provisionings["dee"], timeline)
+
+
+@pytest.fixture
+def ridge(provisionings, timeline):
+    return ProtocolStack(provisionings["ridge"], timeline)

@@ -7,6 +7,8 @@ import pytest
 
 from tests.support.inbox_events import describe_events
 
+GAP_TIMEOUT_S = 480
+
 
 @pytest.mark.parametrize("letter_count", [5, 180])
 def test_holder_reports_the_lost_disk_to_a_wiped_reader(start_mesh, letter_count):
@@ -27,3 +29,109 @@ def test_holder_reports_the_lost_disk_to_a_wiped_reader(start_mesh, letter_count
 
 def read_inbox(mesh, node):
     return describe_events(entry.event for entry in mesh.read_inbox(node))
+
+
+@pytest.mark.parametrize("is_restored", [False, True], ids=["wipe", "restore"])
+def test_lost_disk_gives_one_reset_notice_and_marks_an_overtaken_message(ana, ben, is_restored):
+    first = ana.send_message("#all", "a")
+    snapshot = ana.take_snapshot() if is_restored else {}
+    second, overtaken = (ana.send_message("#all", text) for text in "bc")
+    assert ben.deliver_records(first, second) == ["a", "b"]
+    ana.restart(snapshot)
+    assert ben.deliver_records(ana.send_message("#all", "d"), age_s=1) == ["reset", "d"]
+    assert ben.deliver_records(overtaken) in (["c (late)"], ["c (order unknown)"])
+    assert ben.deliver_records(ana.send_message("#all", "e"), age_s=1) == ["e"]
+
+
+@pytest.mark.parametrize("recipient", ["ben", "#all"])
+@pytest.mark.parametrize("is_restored", [False, True], ids=["wipe", "restore"])
+def test_message_of_unknown_age_after_a_lost_disk_has_an_unknown_order(
+    ana, ben, recipient, is_restored
+):
+    ben.wipe()
+    snapshot = ana.take_snapshot() if is_restored else {}
+    assert ben.deliver_records(ana.restart().restart().send_message("#all", "a")) == ["a"]
+    message = ana.restart(snapshot).send_message(recipient, "b")
+    assert ben.deliver_records(message) == ["reset", "b (order unknown)"]
+
+
+@pytest.mark.parametrize("is_reader_restarted", [False, True])
+@pytest.mark.parametrize("restart_count", [0, 1, 2, 9, 40])
+@pytest.mark.parametrize("has_common_message", [False, True])
+def test_restore_is_noticed_after_any_number_of_boots(
+    ana, ben, has_common_message, restart_count, is_reader_restarted
+):
+    """Of the lost disk, the reader holds only the header of a message to another reader."""
+    if has_common_message:
+        assert ben.deliver_records(ana.send_message("#all", "common")) == ["common"]
+    snapshot = ana.take_snapshot()
+    ben.merge_records(ana.restart().send_message("cho", "lost")._replace(body=None))
+    ana.restart(snapshot)
+    for _ in range(restart_count):
+        ana.restart()
+    if is_reader_restarted:
+        ben.restart()
+    assert ben.deliver_records(ana.send_message("#all", "a"), age_s=1) == ["reset", "a"]
+
+
+@pytest.mark.parametrize("is_header", [False, True])
+def test_notice_neither_waits_for_the_next_delivery_nor_recurs(ana, ben, is_header):
+    first, second = (ana.send_message("#all", text) for text in "ab")
+    assert ben.deliver_records(ana.wipe().send_message("#all", "later")) == ["later"]
+    assert ben.deliver_records(second._replace(body=None) if is_header else second) == ["reset"]
+    assert ben.restart().take_inbox_entries() == []
+    assert ben.deliver_records(second, first) == ["a (order unknown)", "b (order unknown)"]
+
+
+@pytest.mark.parametrize("recipient", ["ben", "#all"])
+@pytest.mark.parametrize("is_held_first", [False, True])
+def test_blocked_message_without_a_link_to_it_reveals_a_restore(ana, ben, recipient, is_held_first):
+    snapshot = ana.take_snapshot()
+    _, blocked = (ana.send_message(recipient, text) for text in ("lost", "blocked"))
+    later = ana.restart(snapshot).send_message("#all", "later")
+    if is_held_first:
+        assert ben.deliver_records(blocked, later) == ["reset", "later"]
+    else:
+        assert ben.deliver_records(later, blocked) == ["later", "reset"]
+
+
+@pytest.mark.parametrize("is_sender_restarted", [False, True])
+def test_link_into_an_old_gap_does_not_hide_a_restore(ana, ben, ridge, is_sender_restarted):
+    ana.send_message("#all", "skipped")
+    if is_sender_restarted:
+        ana.restart()
+    snapshot = ana.take_snapshot()
+    ben.merge_records(ana.send_message("#all", "shown"))
+    gap, shown = ben.wait_with_relay(ridge, GAP_TIMEOUT_S)
+    assert (gap in ("gap 0-1", "gap 1-1"), shown) == (True, "shown")
+    overtaken = ana.send_message("#all", "overtaken")
+    later = ana.restart(snapshot).send_message("#all", "later")
+    assert ben.deliver_records(later, overtaken)[0] == "reset"
+
+
+def test_sender_that_knows_of_its_lost_disk_makes_a_new_reader_wait_for_the_lost_messages(ana, ben):
+    earlier, other = ana.send_message("ben", "a"), ana.send_message("cho", "b")
+    ana.wipe().restart().merge_records(other)
+    messages = [ana.send_message("#all", text) for text in "cd"]
+    assert ben.deliver_records(*messages, other._replace(body=None)) == []
+    assert ben.deliver_records(earlier) == ["a", "c", "d"]
+
+
+@pytest.mark.parametrize("is_reader_restarted", [False, True])
+@pytest.mark.parametrize("is_message_held", [False, True])
+@pytest.mark.parametrize("is_restored", [False, True], ids=["wipe", "restore"])
+def test_lost_message_that_no_link_names_is_delivered_or_gets_a_gap_notice(
+    ana, ben, ridge, is_restored, is_message_held, is_reader_restarted
+):
+    """The sender recovers only its successor, which is for another reader."""
+    snapshot = ana.take_snapshot() if is_restored else {}
+    lost, successor = ana.send_message("ben", "lost"), ana.send_message("cho", "number 2")
+    assert ben.deliver_records(ana.restart(snapshot).send_message("ben", "later")) == ["later"]
+    ana.merge_records(successor)
+    entries = ben.deliver_records(ana.send_message("ben", "last"), successor._replace(body=None))
+    if is_reader_restarted:
+        ben.restart()
+    entries += ben.deliver_records(*[lost] * is_message_held)
+    entries += ben.wait_with_relay(ridge, GAP_TIMEOUT_S)
+    expected = ["reset", "lost" if is_message_held else "gap", "last"]
+    assert [each.split()[0] for each in entries] == expected

@@ -1,5 +1,10 @@
 """A walk-in's message is of use to its readers only together with the walk-in's identity."""
 
+import pytest
+
+from cellmesh.protocol.core.records import MEMBER
+from cellmesh.protocol.effects import MessageAcknowledged, MessageDelivered
+from cellmesh.protocol.interface import WriteState
 from tests.support.inbox import read_texts
 
 
@@ -16,3 +21,70 @@ def test_message_to_a_channel_of_walk_ins_arrives_after_its_holders_restart(star
     mesh.apply_action("heal")
     mesh.apply_action("start", holders)
     mesh.wait_until(lambda: read_texts(mesh, "fay") == ["help"], 120)
+
+
+@pytest.mark.parametrize("recipient", ["ben", "#all"])
+def test_message_is_acknowledged_only_once_another_node_holds_the_identity(dee, recipient):
+    message = dee.send_acknowledged_message(recipient, "help")
+    assert dee.take_events(MessageAcknowledged) == []
+    assert message.key not in dee.state.unacknowledged
+    dee.state.note_held_elsewhere(dee.get_cell(dee, MEMBER))
+    assert dee.take_events(MessageAcknowledged) == [MessageAcknowledged(message.id)]
+
+
+def test_direct_message_waits_for_the_identity_which_then_survives_a_restart(ben, dee):
+    assert ben.deliver_records(dee.send_message("ben", "hello")) == []
+    ben.merge_records(dee.get_cell(dee, MEMBER))
+    (event,) = ben.take_events(MessageDelivered)
+    assert (event.sender_name, event.text) == ("dee", "hello")
+    assert ben.restart().deliver_records(dee.send_message("ben", "again")) == ["again"]
+
+
+def test_channel_message_does_not_wait_for_the_identity(ben, dee, timeline):
+    ben.merge_records(dee.send_message("#all", "a"))
+    timeline.advance(60)
+    assert ben.take_inbox_entries() == ["a"]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_reader_is_told_of_a_direct_message_that_it_cannot_decrypt(ben, dee, ridge, is_restarted):
+    ben.merge_records(dee.send_message("ben", "help"), dee.send_message("#all", "later"))
+    assert ben.wait_with_relay(ridge, 890) == []
+    assert ben.wait_with_relay(ridge, 2700) == ["gap 1-1", "later"]
+    if is_restarted:
+        ben.restart()
+    assert ben.deliver_records(dee.get_cell(dee, MEMBER)) == ["help (late)"]
+    assert ben.restart().take_inbox_entries() == []
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_message_to_a_walk_in_is_pending_until_its_identity_arrives(ana, ben, dee, is_restarted):
+    ana.synchronize_clocks(dee)
+    header, later = ana.send_message("dee", "gate code 4711"), ana.send_message("#all", "later")
+    ana.state.note_held_elsewhere(header)
+    if is_restarted:
+        ana.restart()
+    assert ana.state.get_message_state(header.id) is WriteState.PENDING
+    assert header.body is None
+    ben.receive_all(ana)
+    assert ben.take_inbox_entries() == ["later"]
+    assert dee.deliver_records(header, later) == []
+    ana.receive_all(dee)
+    dee.receive_all(ana)
+    assert dee.take_inbox_entries() == ["gate code 4711", "later"]
+    ana.receive_all(dee)
+    assert ana.state.get_message_state(header.id) is WriteState.DELIVERED
+
+
+def test_message_to_a_running_walk_in_whose_identity_has_not_arrived_is_delivered(start_mesh):
+    """The sender has heard the walk-in's frames, but its identity needs several of them."""
+    mesh = start_mesh(walk_in_names=["dee"])
+    frames = mesh.capture_frames()
+    mesh.apply_action("start", ["dee"])
+    mesh.wait_until(lambda: any(each.sender == mesh.get_index("dee") for each in frames), 60, 0.1)
+    assert mesh.get_owner("ana", "dee") is None
+    message_id = mesh.send_message("ana", "dee", "report to base")
+    assert mesh.get_message_state(message_id) is WriteState.PENDING
+    mesh.wait_until(lambda: mesh.get_message_state(message_id) is WriteState.DELIVERED, 120)
+    assert read_texts(mesh, "dee") == ["report to base"]
+    assert mesh.finish().violations == []

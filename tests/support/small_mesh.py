@@ -1,4 +1,4 @@
-"""A pytest fixture for in-process tests of the cells protocol."""
+"""A pytest fixture, and helpers, for in-process tests of the cells protocol."""
 
 import pytest
 

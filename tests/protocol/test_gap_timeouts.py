@@ -1,0 +1,80 @@
+"""For how long a reader waits for a missing message before it gives a gap notice."""
+
+import pytest
+
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.core.records import LOSS
+
+HOUR_S = 3600
+GAP_TIMEOUT_S = 480
+EXPECTED_GAP = ["gap 2-2", "b"]
+
+
+def send_two_messages(sender, reader):
+    """Return numbers 2 and 3. The reader has number 1."""
+    reader.deliver_records(sender.send_message("#all", "first"))
+    return [sender.send_message("#all", text) for text in "ab"]
+
+
+@pytest.mark.parametrize("sender_history", ["running", "restarted", "wiped before", "wiped twice"])
+def test_reader_waits_for_a_sender_that_is_heard_and_holds_the_message(
+    ana, ben, ridge, sender_history
+):
+    if sender_history.startswith("wiped"):
+        ben.merge_records(lost := ana.send_message("#all", "before the wipe"))
+        ana.wipe().restart()
+        if sender_history == "wiped twice":
+            ana.merge_records(lost)
+            ben.merge_records(ana.get_cell(ana, LOSS))
+            ana.wipe()
+    missing, blocked = send_two_messages(ana, ben)
+    if sender_history != "running":
+        ana.restart()
+    ben.merge_records(blocked, age_s=1)
+    entries = ben.wait_with_relay(ridge, HOUR_S, [ana]) + ben.deliver_records(missing)
+    assert [each.split()[0] for each in entries if each != "reset"][-2:] == ["a", "b"]
+    assert not any(each.startswith("gap") for each in entries)
+
+
+def test_wiped_reader_waits_for_a_confirmed_message_that_its_sender_holds(ana, ben, ridge):
+    ben.merge_records(confirmed := ana.send_message("ben", "a"))
+    ana.merge_records(*(receipts := ben.list_receipts()))
+    ben.wipe().take_events()
+    ben.merge_records(*receipts, ana.send_message("ben", "b"))
+    assert ben.wait_with_relay(ridge, HOUR_S, [ana]) == []
+    assert ben.deliver_records(confirmed) == ["a", "b"]
+
+
+def test_reader_waits_for_a_sender_whose_evidence_is_minutes_old(ana, ben, ridge):
+    ben.merge_records(send_two_messages(ana, ben)[1])
+    for _ in range(5):
+        assert ben.wait_with_relay(ridge, 10, [ana]) + ben.wait_with_relay(ridge, 240) == []
+    assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S) == EXPECTED_GAP
+
+
+def test_reader_does_not_wait_for_a_sender_that_reports_its_lost_disk(ana, ben, ridge):
+    ben.merge_records(blocked := send_two_messages(ana, ben)[1])
+    ana.wipe().merge_records(blocked)
+    ben.merge_records(ana.get_cell(ana, LOSS))
+    assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S, [ana]) == EXPECTED_GAP
+
+
+@pytest.mark.parametrize("is_isolated", [False, True])
+def test_only_an_isolated_reader_gives_up_without_a_relay_that_lacks_the_message(
+    ana, ben, cho, timeline, is_isolated
+):
+    ben.merge_records(send_two_messages(ana, ben)[1])
+    for _ in range(45):
+        timeline.advance(60)
+        if not is_isolated:
+            ben.synchronize_clocks(cho)
+    assert ben.take_inbox_entries() == EXPECTED_GAP * is_isolated
+
+
+@pytest.mark.parametrize("pause_s", [415, 1200])
+def test_pause_does_not_count_as_isolation(ana, ben, timeline, pause_s):
+    ben.merge_records(send_two_messages(ana, ben)[1])
+    timeline.advance(60)
+    timeline.now_us += pause_s * SECOND_US  # No timer runs.
+    timeline.advance(60)
+    assert ben.take_inbox_entries() == []

@@ -1,0 +1,105 @@
+"""A sender's ring, the states of its messages, and their receipts."""
+
+import pytest
+
+from cellmesh.protocol.effects import MessageAcknowledged, MessageExpired, ReceiptReceived
+from cellmesh.protocol.interface import WriteState
+from cellmesh.protocol.values import RING_SIZE, WriteRefusedError
+
+MessageEvent = MessageAcknowledged | MessageExpired | ReceiptReceived
+
+
+def list_states(sender, *messages):
+    return [sender.state.get_message_state(each.id) for each in messages]
+
+
+def test_message_states_advance_once_and_survive_restarts(ana, ben):
+    message = ana.send_message("ben", "call in")
+    assert list_states(ana.restart(), message) == [WriteState.PENDING]
+    ana.state.note_held_elsewhere(message._replace(body=None))
+    assert ana.take_events(MessageEvent) == []
+    for _ in range(2):
+        ana.state.note_held_elsewhere(message)
+    assert ana.take_events(MessageEvent) == [MessageAcknowledged(message.id)]
+    assert list_states(ana.restart(), message) == [WriteState.ACKNOWLEDGED]
+    ben.merge_records(message)
+    ana.merge_records(*ben.list_receipts() * 2)
+    assert ana.take_events(MessageEvent) == [ReceiptReceived(message.id)]
+    assert list_states(ana.restart(), message) == [WriteState.DELIVERED]
+
+
+def test_full_ring_refuses_a_send_until_its_oldest_message_is_acknowledged(ana):
+    oldest = ana.send_message("#all", "text")
+    others = [ana.send_acknowledged_message("#all", "text") for _ in range(RING_SIZE - 1)]
+    ana.restart()
+    with pytest.raises(WriteRefusedError, match="the ring is full"):
+        ana.send_message("#all", "refused")
+    assert ana.context.take_effects() is None
+    ana.state.note_held_elsewhere(oldest)
+    newest = ana.send_message("#all", "accepted")
+    expected = [None, WriteState.ACKNOWLEDGED, WriteState.PENDING]
+    assert list_states(ana, oldest, others[0], newest) == expected
+
+
+def test_only_an_undelivered_direct_message_expires(ana, cho):
+    undelivered, delivered = (ana.send_acknowledged_message(to, "text") for to in ("ben", "cho"))
+    cho.merge_records(delivered)
+    ana.merge_records(*cho.list_receipts())
+    record_counts = []
+    for _ in range(3):
+        for _ in range(RING_SIZE):
+            ana.send_acknowledged_message("#all", "text")
+        record_counts.append(len(ana.restart().records))
+    assert ana.take_events(MessageExpired) == [MessageExpired(undelivered.id)]
+    assert record_counts[1] == record_counts[2]
+
+
+def test_receipt_of_an_expired_message_is_reported_once(ana, ben):
+    ben.merge_records(expired := ana.send_acknowledged_message("ben", "text"))
+    for _ in range(RING_SIZE):
+        ana.send_message("#all", "text")
+    assert ana.take_events(MessageExpired) == [MessageExpired(expired.id)]
+    ana.merge_records(*ben.list_receipts() * 2)
+    assert ana.take_events(MessageEvent) == [ReceiptReceived(expired.id)]
+
+
+@pytest.mark.parametrize("recipient", ["ana", "dee", "#unknown"])
+def test_send_to_an_invalid_recipient_changes_nothing(ana, recipient):
+    with pytest.raises(WriteRefusedError, match=recipient):
+        ana.send_message(recipient, "text")
+    assert ana.context.take_effects() is None
+    assert ana.send_message("ben", "text").number == 1
+
+
+def test_unacknowledged_receipt_survives_a_restart(ana, ben):
+    ben.merge_records(ana.send_message("ben", "text"))
+    (receipt,) = ben.list_receipts()
+    assert receipt in ben.restart().state.unacknowledged.values()
+    ben.state.note_held_elsewhere(receipt)
+    ben.context.flush_deferred_records()
+    assert receipt not in ben.restart().state.unacknowledged.values()
+
+
+def test_receipts_cover_the_messages_around_a_gap_and_not_those_in_it(ana, ben, ridge):
+    messages = [ana.send_acknowledged_message("ben", text) for text in "abc"]
+    ben.merge_records(messages[0], messages[2])
+    assert ben.wait_with_relay(ridge, 480) == ["a", "gap 2-2", "c"]
+    ana.merge_records(*ben.state.unacknowledged.values())
+    expected = [WriteState.DELIVERED, WriteState.ACKNOWLEDGED, WriteState.DELIVERED]
+    assert list_states(ana, *messages) == expected
+    ben.merge_records(messages[1])
+    ana.merge_records(*ben.state.unacknowledged.values())
+    assert list_states(ana, *messages) == [WriteState.DELIVERED] * 3
+
+
+def test_receipts_reach_a_sender_that_filled_its_ring_while_cut_off(ana, ben, ridge):
+    """The relay has the later receipts before the sender gets any."""
+    messages = [ana.send_acknowledged_message("ben", "early") for _ in range(4)]
+    ben.merge_records(*messages)
+    ridge.receive_all(ben)
+    messages += [ana.send_message("ben", "later") for _ in range(RING_SIZE)]
+    ben.merge_records(*messages[4:])
+    ridge.receive_all(ben)
+    ana.receive_all(ridge)
+    confirmed_ids = [event.message_id for event in ana.take_events(ReceiptReceived)]
+    assert sorted(confirmed_ids) == [each.id for each in messages]
