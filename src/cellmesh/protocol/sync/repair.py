@@ -21,7 +21,9 @@ from typing import NamedTuple
 
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.context import NEVER_US, NodeContext
+from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
+from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.recipients import list_recipients, map_recipient_names
 from cellmesh.protocol.core.records import Message, Record, is_ring_ahead
 from cellmesh.protocol.sync.index import (
@@ -33,20 +35,22 @@ from cellmesh.protocol.sync.index import (
     list_topics,
     split_range,
 )
+from cellmesh.protocol.sync.offers import Offers
 from cellmesh.protocol.sync.summaries import PUSH_ROUNDS, Summarizer, find_settled_bound
 from cellmesh.protocol.values import RING_SIZE
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     ALL_TOPIC,
+    CELLS_TOPIC,
+    LAST_ROWS_TOPIC,
     ROW_TOPICS,
+    ROWS_TOPIC,
     Filter,
     FrameOrigin,
-    MessageRequest,
     Summary,
 )
 from cellmesh.protocol.wire.repair_codec import FILTER_SIZE_UNIT_BITS, MAX_FILTER_SIZE_BITS
 
-SETTLE_ROUNDS = 8  # A record has been echoed by then, if any relay has it.
 MIN_FILTER_BITS_PER_RECORD = 4  # A filter then hides 15% of the missing records,
 MAX_FILTER_BITS_PER_RECORD = 10  # and then 2%.
 MIN_SPLIT_COUNT = 8  # A range with fewer records gets no smaller, and waits for more room.
@@ -78,11 +82,13 @@ class Repair:
         context: NodeContext,
         grid: SlotGrid,
         state: NodeState,
+        offers: Offers,
         offer_record: Callable[[Record, float, int], None],
     ) -> None:
         self._context = context
         self._grid = grid
         self._state = state
+        self._offers = offers
         self._offer_record = offer_record
         self._own_topics = map_recipient_names(context.network, context.member).keys()
         self.index = RecordIndex(state)
@@ -90,7 +96,7 @@ class Repair:
         self._differences: dict[int, list[Difference]] = {}  # By topic, newest first.
         self._topics_due_us: dict[int, int] = {}
         self._requests_due_us: dict[int, tuple[int, int]] = {}  # By sender, with the interval.
-        self._forwarded_requests: dict[int, MessageRequest] = {}  # Of radios, by sender.
+        self._forwarded_requests: dict[int, MissingMessages] = {}  # Of radios, by sender.
         self._awaited_topics: set[int] = set()  # Those of this node's last requests.
         self.is_relay = False
         self.has_progress = False  # A request has had an answer.
@@ -108,7 +114,7 @@ class Repair:
         """A relay wants every message, because it passes them on."""
         is_new_relay, self.is_relay = is_relay and not self.is_relay, is_relay
         for sender in self._state.store.rings if is_new_relay else ():
-            if self._state.list_missing_numbers(sender, True):
+            if self._state.list_missing_messages(sender, True):
                 self._requests_due_us.setdefault(sender, (now_us, self._grid.turn_interval_us))
 
     def get_due_us(self, is_mail_only: bool = False) -> int:
@@ -125,7 +131,11 @@ class Repair:
         range_count = len(item.bounds) - 1
         for index in range(len(item.hashes) // range_count):
             topic = item.topic + index
-            if self.is_relay or topic in self._own_topics or topic < ALL_TOPIC:
+            # A relay finds all its differences in the topic of all records.
+            if (
+                topic in ((ALL_TOPIC, *ROW_TOPICS) if self.is_relay else (CELLS_TOPIC, *ROW_TOPICS))
+                or topic in self._own_topics
+            ):
                 hashes = item.hashes[index : index + range_count]
                 self._compare_hashes(
                     Summary(topic, item.bounds, hashes), reception.origin.salt, now_us
@@ -143,8 +153,11 @@ class Repair:
         entries, own_bits = self.index.list_entries(topic, start, end), 0
         for entry in entries:
             own_bits |= (entry_bits := compute_filter_bits(entry, size_bits, origin.salt))
-            for record in entry.records if entry_bits & ~bits else ():
-                self._offer_record(record, demand, now_us)
+            for record in entry.records:
+                if not entry_bits & ~bits:
+                    self._offers.note_presence(record)
+                elif self.is_relay or topic != ROWS_TOPIC or not self._state.is_live(record.owner):
+                    self._offer_record(record, demand, now_us)
         if not self.is_relay:
             return
         if not origin.is_turn:
@@ -155,10 +168,10 @@ class Repair:
             difference = Difference(start, end, compute_digest(entries))
             self._set_differences(topic, start, end, [difference], now_us)
 
-    def receive_request(self, item: MessageRequest, reception: Reception, now_us: int) -> None:
+    def receive_request(self, item: MissingMessages, reception: Reception, now_us: int) -> None:
         state, (origin, _, demand) = self._state, reception
         if origin.is_turn:
-            state.note_lacked_elsewhere(item.sender, item.numbers, now_us)
+            state.note_lacked_elsewhere(item, now_us)
             if self._forwarded_requests.get(item.sender) == item:
                 del self._forwarded_requests[item.sender]
         elif not self.is_relay:
@@ -166,7 +179,7 @@ class Repair:
         member = None if origin.is_turn else state.directory.get_member(origin.sender)
         ring = sorted(state.store.rings.get(item.sender, {}).values(), key=lambda each: each.rank)
         lacked_numbers = set(item.numbers)
-        for message in (each for each in ring if each.number in item.numbers):
+        for message in (each for each in ring if item.includes_link(each.link)):
             needs_body = member is None or message.recipient in map_recipient_names(
                 self._context.network, member
             )
@@ -180,8 +193,10 @@ class Repair:
             self.offer_ring_proof(
                 newest._replace(number=max(lacked_numbers), body=None), demand, now_us
             )
-        # After a lost disk, another branch can have the same numbers, so a radio may still lack one.
-        if not origin.is_turn and (lacked_numbers or state.list_missing_numbers(item.sender, True)):
+        # The same numbers may be on another branch, which a lost disk has made.
+        if not origin.is_turn and (
+            lacked_numbers or state.list_missing_messages(item.sender, True)
+        ):
             self._forwarded_requests[item.sender] = item
 
     def offer_ring_proof(self, message: Message, demand: float, now_us: int) -> None:
@@ -224,6 +239,8 @@ class Repair:
         self._add_filter(body, Filter(ALL_TOPIC, start, end, 0, 0), entries, reserved_bits)
 
     def _compare_hashes(self, item: Summary, salt: int, now_us: int) -> None:
+        if item.topic == LAST_ROWS_TOPIC and now_us < self._state.presence.catch_up_us:
+            return  # Most owners only seem silent to a node that has just booted.
         differences = []
         for (end, start), value in zip(pairwise(item.bounds), item.hashes, strict=True):
             entries = self.index.list_entries(item.topic, start, end)
@@ -251,7 +268,7 @@ class Repair:
     def _plan_request(self, message: Message, now_us: int) -> None:
         """Each new message of a sender is progress, after which the others may be on their way."""
         sender, round_us = message.owner, self._grid.round_us
-        if not self._state.list_missing_numbers(sender, self.is_relay):
+        if not self._state.list_missing_messages(sender, self.is_relay):
             if self._requests_due_us.pop(sender, None):
                 self.has_progress = True
             return
@@ -268,22 +285,23 @@ class Repair:
         self, body: FrameBody, sender: int, reserved_bits: int, now_us: int
     ) -> None:
         state, grid = self._state, self._grid
-        own_numbers = state.list_missing_numbers(sender, False)
-        numbers = tuple(own_numbers or state.list_missing_numbers(sender, self.is_relay))[
-            :RING_SIZE
-        ]
-        if not numbers:
+        own_requests = state.list_missing_messages(sender, False)
+        if not (requests := own_requests or state.list_missing_messages(sender, self.is_relay)):
             del self._requests_due_us[sender]
             return
-        while not body.add_item(MessageRequest(sender, numbers), None, reserved_bits):
-            if not (numbers := numbers[: len(numbers) // 2]):
-                return
-        if body.origin.is_turn:
-            state.note_lacked_elsewhere(sender, numbers, now_us)
+        self._context.rng.shuffle(requests)
+        item_count = len(body.items)
+        for item in requests:
+            while item.numbers and not body.add_item(item, None, reserved_bits):
+                item = item._replace(numbers=item.numbers[: len(item.numbers) // 2])
+            if body.origin.is_turn:
+                state.note_lacked_elsewhere(item, now_us)
+        if len(body.items) == item_count:
+            return
         self._awaited_topics.add(sender)
         max_interval_us = (
             state.presence.catch_up_us // 4
-            if own_numbers
+            if own_requests
             else MAX_REQUEST_INTERVAL_LAPS * grid.turn_interval_us
         )
         interval_us = min(2 * self._requests_due_us[sender][1], max_interval_us)
@@ -318,6 +336,8 @@ class Repair:
                     Filter(topic, start, end, 0, 0),
                     index.list_entries(topic, start, end),
                 )
+                if topic == LAST_ROWS_TOPIC:  # The relay may have timed these owners out already.
+                    entries = index.list_silent_rows(start, end, now_us - GONE_TIMEOUT_US * 2 // 3)
                 if self._add_filter(body, item, entries, reserved_bits):
                     break
             else:
