@@ -5,14 +5,25 @@ from itertools import permutations
 
 import pytest
 
-from cellmesh.node.writes import PositionWrite
+from cellmesh.node.writes import PositionWrite, StatusWrite
+from cellmesh.protocol.access.duty import (
+    BALANCE_KEY,
+    BURST_SHARE,
+    HOUR_US,
+    MAX_RADIO_DUTY_CYCLE,
+    AirtimeBudget,
+)
+from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.interface import OwnerState, WriteState
 from cellmesh.scenario.model import Node, NodeKind, RadioConfig, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
+from tests.support.detached_node import DetachedNode
+from tests.support.frame_loss import drop_frames
 from tests.support.history_builder import create_close_scenario
 from tests.support.inbox import read_texts
+from tests.support.protocol_stack import ProtocolStack
 from tests.support.raw_text import create_raw_text
 
 
@@ -88,3 +99,72 @@ def test_radios_of_one_limited_repeater_are_not_reported_gone():
         mesh.advance(60)
         for reader in radios:
             assert OwnerState.GONE not in {view.state for view in mesh.list_owners(reader)}
+
+
+def test_windows_leave_a_repeater_airtime_for_its_turns(monkeypatch):
+    mesh = start_limited_mesh(range(1, 4), 0.01)
+    mesh.advance(600)
+    slot_kinds = set()
+
+    def record_frame(frame, grid):
+        if frame.origin.sender == 0:
+            slot_kinds.add(grid.get_kind(frame.slot))
+
+    drop_frames(monkeypatch, record_frame)
+    for index in range(120):  # Each new status is due in a window.
+        mesh.write_cell("ridge", StatusWrite(f"status {index}"))
+        mesh.advance(5)
+    assert SlotKind.TURN in slot_kinds
+
+
+def test_radio_that_hears_of_its_lost_disk_has_no_full_budget(start_mesh):
+    mesh = start_mesh()
+    for action in ("crash", "wipe", "start"):
+        mesh.apply_action(action, ["ana"])
+    mesh.advance(150)
+    ana = DetachedNode(mesh, "ana")
+    assert not ana.node._gossip._budget.has_surplus(ana.now_us)
+
+
+def test_radio_with_an_empty_bucket_accrues_airtime_over_short_boots(start_mesh):
+    mesh = start_mesh(duration_s=1500)
+    mesh.get_node("ana")._context.store_record(BALANCE_KEY, 0)
+    mesh.send_message("ana", "ben", "help")
+    frames = mesh.capture_frames()
+    for _ in range(100):
+        for action in ("crash", "start"):
+            mesh.apply_action(action, ["ana"])
+        mesh.advance(7)
+    assert read_texts(mesh, "ben") == ["help"]
+    airtime_us = sum(frame.end_us - frame.start_us for frame in frames if frame.sender == 1)
+    assert airtime_us <= MAX_RADIO_DUTY_CYCLE * 700 * SECOND_US
+
+
+def measure_duty_cycle(ana, is_wiped):
+    """Spend every balance of four boots in one hour."""
+    airtime_us = 0
+    for _ in range(4):
+        budget = AirtimeBudget(ana.context)
+        for now_us in range(0, HOUR_US // 4, SECOND_US):
+            if budget.get_balance_us(now_us) >= SECOND_US:
+                budget.spend_airtime(now_us, SECOND_US)
+                airtime_us += SECOND_US
+                ana.state.clock.store_time(now_us)
+        ana.restart({} if is_wiped else None)
+    return airtime_us / HOUR_US
+
+
+def test_restarts_do_not_refill_the_airtime_budget(ana):
+    assert 0.9 * MAX_RADIO_DUTY_CYCLE < measure_duty_cycle(ana, False) <= MAX_RADIO_DUTY_CYCLE
+
+
+def test_unnoticed_wipe_refills_only_the_burst_of_a_battery_limit(ana):
+    """A wiped node equals a new one. Each of three wipes adds at most one bucket."""
+    assert measure_duty_cycle(ana, True) <= MAX_RADIO_DUTY_CYCLE * (1 + 3 * BURST_SHARE)
+
+
+def test_unnoticed_wipe_does_not_refill_the_budget_of_a_legal_limit(provisionings):
+    network = provisionings["ana"].network
+    network = replace(network, radio=replace(network.radio, max_duty_cycle=0.1))
+    ana = ProtocolStack(replace(provisionings["ana"], network=network))
+    assert 0.05 < measure_duty_cycle(ana, True) <= 0.1

@@ -4,6 +4,10 @@ import pytest
 
 from cellmesh.node.writes import PositionWrite, StatusWrite
 from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.core.records import END
+from cellmesh.protocol.core.rows import Form
+from cellmesh.protocol.core.store import MAX_ROW_LOG_SIZE
+from cellmesh.protocol.effects import GoneWithdrawn
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.values import CellKind
 
@@ -168,3 +172,68 @@ def test_gone_report_that_a_client_has_read_survives_a_crash(start_mesh):
     mesh.wait_until(lambda: get_state(mesh) is OwnerState.GONE, 120, step_s=0.005)
     restart_node(mesh, "ben")
     assert get_state(mesh) is OwnerState.GONE
+
+
+def test_notice_of_an_earlier_boot_does_not_mark_a_running_owner_as_gone(ana, ben, timeline):
+    ana.write_position(45)
+    ben.receive_all(ana)
+    ana.state.end_session(ana.now_us)
+    end = ana.get_cell(ana, END)
+    ana.restart()
+    timeline.advance(70)
+    ben.synchronize_clocks(ana)
+    timeline.advance(10)
+    ben.merge_records(end, age_s=91)
+    timeline.advance(120)
+    view = ben.view_owner(ana)
+    assert (view.state, CellKind.POSITION in view.cells) == (OwnerState.ALIVE, True)
+
+
+@pytest.mark.parametrize("is_shut_down", [False, True])
+def test_gone_owner_that_is_only_heard_of_is_catching_up(ana, ben, timeline, is_shut_down):
+    def note_evidence(time_s):
+        ben.state.note_alive([ana.address], time_s * SECOND_US, ben.now_us)
+        return ben.view_owner(ana).state
+
+    if is_shut_down:
+        ana.state.end_session(0)
+        ben.merge_records(ana.get_cell(ana, END), age_s=1)
+        timeline.advance(59)
+        assert note_evidence(30) is OwnerState.GONE
+    timeline.advance(1000 - ben.now_us / SECOND_US)
+    assert note_evidence(90) is OwnerState.GONE
+    assert note_evidence(990) is OwnerState.CATCHING_UP
+    assert ben.take_events(GoneWithdrawn) == [GoneWithdrawn(ana.address)]
+    timeline.advance(889)
+    assert ben.view_owner(ana).state is OwnerState.CATCHING_UP
+    timeline.advance(1)
+    assert ben.view_owner(ana).state is OwnerState.GONE
+
+
+def test_second_restart_does_not_renew_the_timeout_of_a_dead_radio(ana, ben, timeline):
+    timeline.advance(600)
+    ben.restart().state.note_alive([ana.address], -615 * SECOND_US, 0)
+    ben.restart()
+    timeline.advance(300)
+    assert ben.view_owner(ana).state is OwnerState.GONE
+
+
+@pytest.mark.parametrize("write_count", [1, MAX_ROW_LOG_SIZE, 2 * MAX_ROW_LOG_SIZE + 1])
+def test_crashed_reader_returns_the_last_shown_position_to_a_restored_owner(ana, ben, write_count):
+    def show_position():
+        ben.synchronize_clocks(ana)
+        ben.receive_frame(ana, row_forms=[(ana, Form.FULL)])
+        cell = ben.view_owner(ana).cells.get(CellKind.POSITION)
+        return cell and cell.copy.value
+
+    ana.write_position(45)
+    show_position()
+    snapshot = ana.take_snapshot()
+    for number in range(write_count):
+        expected = ana.write_position(45.01 + number / 100).value
+        assert show_position() == expected
+    ana.restart(snapshot)
+    ben.restart().timeline.advance(30)
+    assert show_position() is None
+    ana.receive_all(ben)
+    assert show_position() == expected

@@ -3,6 +3,7 @@
 import pytest
 
 from cellmesh.node.writes import StatusWrite
+from cellmesh.protocol.core.records import STATUS, Cell
 from cellmesh.protocol.values import CellKind
 
 
@@ -28,3 +29,15 @@ def test_wiped_readers_show_no_replayed_status(start_mesh, readers):
             mesh.inject_frame(reader, frame.payload)
     mesh.advance(180)
     assert mesh.read_cell("ben", "ana", CellKind.STATUS) != old_copy
+
+
+@pytest.mark.xfail(strict=True, reason="journal/promise-review.md: a member can forge cells")
+def test_reader_shows_no_status_that_another_member_has_forged(start_mesh):
+    mesh = start_mesh()
+    mesh.apply_action("crash", ["ana"])
+    forger = mesh.get_node("ridge")
+    stamp = forger._state.clock.compute_stamp(forger._now_us, 1)
+    forged = Cell(mesh.get_index("ana"), STATUS, stamp, "forged")
+    forger._state.merge_record(forged, forger._now_us, forger._now_us)
+    mesh.advance(300)
+    assert mesh.read_cell("ben", "ana", CellKind.STATUS) is None

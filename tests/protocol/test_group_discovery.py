@@ -60,3 +60,33 @@ def test_crew_with_a_repeater_joins_a_mesh_whose_owners_share_report_slots(seed)
     mesh.advance(400)
     mesh.send_message("crew-2", "base", "help")
     mesh.wait_until(lambda: read_texts(mesh, "base") == ["help"], 900, 5)
+
+
+def test_advertisements_displace_no_row_of_a_cut_off_crew():
+    valley = VALLEY + [f"radio-{index}" for index in range(8)]
+    mesh = start_groups(valley, CREW, 1, -math.inf)
+    mesh.advance(400)
+    gossip, displaced_rows = mesh.get_node(CREW[-1])._gossip, []
+    build_advertisement, slots = gossip._build_advertisement, []
+
+    def record_advertisement(slot, now_us):
+        slots.append(slot)
+        if gossip.uplink.find_report_slot(slot) == slot and gossip.relay is None:
+            displaced_rows.append(gossip.uplink.reporter.unechoed_row)
+        return build_advertisement(slot, now_us)
+
+    gossip._build_advertisement = record_advertisement
+    mesh.advance(1000)
+    assert len(slots) > 10
+    assert not any(displaced_rows)
+
+
+def test_radio_without_spare_airtime_does_not_advertise():
+    mesh = start_groups(VALLEY, CREW, 1, -math.inf)
+    mesh.advance(400)
+    gossip, slots = mesh.get_node(CREW[-1])._gossip, []
+    gossip._budget.has_surplus = lambda _: False
+    mesh.advance(30)
+    gossip._build_advertisement = lambda slot, _: slots.append(slot)
+    mesh.advance(300)
+    assert slots == []

@@ -1,15 +1,61 @@
 """Relays that are in range of each other, but do not receive each other's turns."""
 
 import math
-from itertools import combinations
+from itertools import combinations, pairwise
 
 import pytest
 
+from cellmesh.protocol.wire.frames import Route, Update
 from cellmesh.scenario.model import Link, Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
+from tests.support.frame_loss import drop_frames
 from tests.support.inbox import read_texts
 from tests.support.raw_text import create_raw_text
+
+
+def start_line(names, seed=1, other_pairs=()):
+    """Return a mesh with a repeater at either end, in which each node hears its neighbours."""
+    nodes = tuple(
+        Node(name, NodeKind.REPEATER, 45, -120 + index / 100, 5, 27, ())
+        if name in (names[0], names[-1])
+        else Node(name, NodeKind.HANDHELD, 45, -120 + index / 100, 1.5, 22, ("#all",))
+        for index, name in enumerate(names)
+    )
+    pairs = {*pairwise(range(len(names))), *other_pairs}
+    links = tuple(
+        Link(first, second, 110 if (first, second) in pairs else math.inf)
+        for second in range(len(names))
+        for first in range(second)
+    )
+    settings = Settings(seed=seed, duration_s=1800)
+    return Simulation(RunSetup(Scenario("line", settings, nodes, links=links)))
+
+
+def test_radios_whose_turns_all_collide_learn_each_others_colours(monkeypatch):
+    mesh = start_line(["west", "ana", "ben", "east"])
+    mesh.advance(100)
+    mesh.apply_action("partition", ["ben", "east"])
+    mesh.advance(500)
+    radios = mesh.get_index("ana"), mesh.get_index("ben")
+    for radio, other in (radios, radios[::-1]):
+        drop_frames(
+            monkeypatch,
+            lambda frame, _, sender=other: frame.origin.is_turn and frame.origin.sender == sender,
+            receiver=radio,
+        )
+    mesh.apply_action("heal")
+    mesh.advance(120)
+    for radio, other in (radios, radios[::-1]):
+        neighbour = mesh.get_node(radio)._gossip._neighbours.get(other)
+        assert neighbour is not None and neighbour.usage_us > 500_000_000
+
+
+def test_repeater_leaves_a_parent_that_receives_none_of_its_turns():
+    mesh = start_line(["west", "ana", "east"], other_pairs=[(0, 2)])
+    mesh.advance(600)
+    mesh.set_link_blocked("east", "west", True)
+    mesh.wait_until(lambda: mesh.get_node("east")._gossip._backbone.has_radio_parent(), 300)
 
 
 def start_one_way_mesh(power_dbm=36, uplink_margin_db=-11, seed=None):
@@ -44,6 +90,27 @@ def test_radio_returns_from_an_outage_to_its_neighbour_and_not_to_one_way_repeat
     mesh.apply_action("heal")
     mesh.send_message("far", "base", "help")
     mesh.wait_until(lambda: read_texts(mesh, "base") == ["help"], 120)
+
+
+def test_retries_to_a_one_way_parent_carry_the_route(monkeypatch):
+    """No other advertisement is due while a neighbour's vouching brings the radio its echoes."""
+    mesh = start_one_way_mesh()
+    mesh.set_link_blocked("near", "far", True)
+    backbone = mesh.get_node("far")._gossip._backbone
+    mesh.wait_until(lambda: backbone.route.parent in range(3), 300)
+    monkeypatch.setattr(backbone, "choose_route", lambda _: None)
+    monkeypatch.setattr(backbone, "needs_advertisement", lambda _: False)
+    item_types, framer = [], mesh.get_node("far")._gossip._framer
+    create_transmission = framer.create_transmission
+
+    def record_frame(frame, *arguments):
+        item_types.append(set(map(type, frame.body.items)))
+        return create_transmission(frame, *arguments)
+
+    monkeypatch.setattr(framer, "create_transmission", record_frame)
+    mesh.apply_action("partition", ["far"])
+    mesh.send_message("far", "base", "help")
+    mesh.wait_until(lambda: any({Update, Route} <= each for each in item_types), 30)
 
 
 @pytest.mark.xfail(

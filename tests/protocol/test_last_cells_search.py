@@ -16,6 +16,10 @@ DELAYS_S = (1, 1, 5, 5, 20, 20, 60, 60, 200, 950)
 RECOVERY_TIME_S = 1500  # The gone timeout, and then the publication and repair of a position.
 
 
+def get_version(copy):
+    return copy.epoch, copy.sequence
+
+
 class FaultRun:
     """Numbers the owner's writes, and tracks the newest one that each reader's disk has had."""
 
@@ -25,20 +29,19 @@ class FaultRun:
         self.stored_numbers = {reader: dict.fromkeys(KINDS, 0) for reader in READERS}
         self.shown_numbers = {reader: dict.fromkeys(KINDS, 0) for reader in READERS}
         # By write number; 0 stands for the scenario's writes.
-        self._position_stamps = {0: mesh.read_cell(OWNER, OWNER, CellKind.POSITION).sequence}
+        self._position_stamps = {0: get_version(mesh.read_cell(OWNER, OWNER, CellKind.POSITION))}
         self._snapshots = {}
         for reader in READERS:
             mesh.get_host(reader).effects_observer = self._create_observer(reader)
 
     def _create_observer(self, reader):
         def observe_effects(_, effects):
-            held_texts = [copy for copy in effects.held_copies if copy.kind == CellKind.STATUS]
-            for copy in held_texts + effects.shown_copies:
+            for copy in effects.held_copies + effects.shown_copies:
                 if copy.owner == self.mesh.get_index(OWNER) and copy.kind in KINDS:
                     number = self.write_numbers.get(copy.value, 0)
                     if copy.kind == CellKind.POSITION:
                         stamps = self._position_stamps
-                        stamps[number] = max(stamps.get(number, 0), copy.sequence)
+                        stamps[number] = max(stamps.get(number, ()), get_version(copy))
                     stored = self.stored_numbers[reader]
                     stored[copy.kind] = max(stored[copy.kind], number)
                     if copy in effects.shown_copies:

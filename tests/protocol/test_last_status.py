@@ -6,6 +6,7 @@ from cellmesh.node.writes import PositionWrite, StatusWrite
 from cellmesh.protocol.effects import OwnerGone
 from cellmesh.protocol.interface import CellView, OwnerState
 from cellmesh.protocol.values import CellKind
+from tests.support.frame_loss import drop_frames, list_cell_kinds
 
 LAST_STATUS = "need help"
 
@@ -175,3 +176,40 @@ def test_last_position_is_shown_after_its_holders_restart(start_mesh):
     mesh.apply_action("heal")
     mesh.advance(500)
     assert mesh.read_cell("ben", "ana", copy.kind) == copy
+
+
+def test_status_that_arrives_after_the_gone_report_is_missing_and_then_last_known(
+    start_mesh, monkeypatch
+):
+    mesh = start_mesh()
+    with monkeypatch.context() as patch:
+        reader = mesh.get_index("ben")
+        drop_frames(patch, lambda frame, _: CellKind.STATUS in list_cell_kinds(frame), reader)
+        stop_after_status(mesh)
+        wait_until_gone(mesh, 960)
+        view = mesh.get_owner("ben", "ana")
+        assert (view.is_last_write_missing, CellKind.STATUS in view.last_known) == (True, False)
+    mesh.advance(120)
+    view = mesh.get_owner("ben", "ana")
+    assert (view.state, view.is_last_write_missing) == (OwnerState.GONE, False)
+    assert view.last_known[CellKind.STATUS].copy.value == LAST_STATUS
+    assert mesh.finish().violations == []
+
+
+@pytest.mark.parametrize("age_s", [240, None], ids=["dated", "from a disk"])
+@pytest.mark.parametrize("restart_count", [0, 1, 9])
+@pytest.mark.parametrize("has_earlier_status", [False, True])
+def test_status_is_shown_although_its_owner_restarts_before_and_after_it(
+    ana, ben, timeline, has_earlier_status, restart_count, age_s
+):
+    if has_earlier_status:
+        ana.write_status("all clear")
+    ben.receive_all(ana)
+    for _ in range(restart_count):
+        ana.restart()
+    timeline.advance(60)
+    status = ana.write_status(LAST_STATUS)
+    ben.synchronize_clocks(ana.restart())
+    timeline.advance(229)
+    ben.merge_records(status, age_s=age_s)
+    assert ben.view_owner(ana).cells[CellKind.STATUS].copy.value == LAST_STATUS

@@ -5,10 +5,14 @@ from itertools import combinations
 
 import pytest
 
+from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.interface import OwnerState
+from cellmesh.protocol.sync.liveness import Liveness
+from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 from cellmesh.scenario.model import Link, Message, Node, NodeKind, RadioConfig, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
+from tests.support.frame_loss import drop_frames
 
 
 def start_chain(repeater_count):
@@ -31,6 +35,58 @@ def test_no_repeater_of_a_limited_chain_is_reported_gone():
         mesh.advance(30)
         for reader in (0, 10):
             assert OwnerState.GONE not in {view.state for view in mesh.list_owners(reader)}
+
+
+def test_limited_turns_date_their_sender_to_the_last_minute(monkeypatch):
+    mesh, ages_steps = start_chain(5), set()
+    mesh.advance(900)
+
+    def record_age(frame, _):
+        for item in frame.items:
+            if isinstance(item, LivenessSet) and frame.origin.is_turn:
+                ages_steps.add(frame.origin.time_us // LIVENESS_STEP_US - item.step)
+
+    drop_frames(monkeypatch, record_age)
+    mesh.advance(1200)
+    assert ages_steps == {1}
+
+
+def test_hidden_repeaters_with_one_colour_do_not_collide_in_most_turns(monkeypatch):
+    """Both ends get the same colour and the same balance, and every turn takes the same airtime."""
+    monkeypatch.setattr(
+        "cellmesh.protocol.access.turns.TurnScheduler._plan_lap",
+        lambda scheduler, *_: {4 * (scheduler._context.address % 2)},
+    )
+    mesh = start_chain(3)
+    mesh.advance(600)
+    budgets = [mesh.get_node(end)._gossip._budget for end in (0, 2)]
+    for end, budget in zip((0, 2), budgets, strict=True):
+        now_us = mesh.get_host(end).clock.to_monotonic_us(mesh.now_us)
+        budget.spend_airtime(now_us, budget.get_balance_us(now_us))
+        spend_airtime = budget.spend_airtime
+        turn_us = mesh.get_node(end)._gossip.grid.airtimes_us[SlotKind.TURN]
+        budget.spend_airtime = lambda now_us, _, spend=spend_airtime, us=turn_us: spend(now_us, us)
+    frames = mesh.capture_frames()
+    mesh.advance(3000)
+    starts_us = [[frame.start_us for frame in frames if frame.sender == end] for end in (0, 2)]
+    collision_count = sum(abs(a - b) < turn_us for a in starts_us[0] for b in starts_us[1])
+    assert len(starts_us[0]) >= 20
+    assert collision_count < len(starts_us[0]) / 2
+
+
+def test_turn_that_yields_to_a_message_still_allows_an_urgent_set(ridge, monkeypatch):
+    monkeypatch.setattr(ridge.grid, "are_turns_limited", True)
+    liveness = Liveness(ridge.context, ridge.state)
+
+    def create_turn(now_us):
+        ridge.state.note_alive(range(3), now_us, now_us)
+        return ridge.create_body(now_us=now_us)
+
+    liveness.add_set(create_turn(now_us := 20 * LIVENESS_STEP_US), now_us)
+    body = create_turn(now_us := 22 * LIVENESS_STEP_US)
+    liveness.add_set(body, now_us, body.free_bits, body.free_bits)
+    body = create_turn(now_us := 31 * LIVENESS_STEP_US)
+    assert liveness.add_urgent_set(body, 0, now_us)
 
 
 @pytest.mark.slow

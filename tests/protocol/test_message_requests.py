@@ -1,8 +1,13 @@
 """A blocked reader asks every holder for the missing messages before it reports a gap."""
 
+import pytest
+
+from cellmesh.protocol.context import DISTANT_PAST_US
+from cellmesh.protocol.interface import WriteState
 from cellmesh.scenario.model import Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
+from tests.support.inbox import read_texts
 from tests.support.inbox_events import describe_events
 
 
@@ -32,3 +37,41 @@ def test_wiped_reader_gets_a_confirmed_message_that_its_relay_never_held():
         "old",
         "new",
     ]
+
+
+def test_message_that_only_its_sender_holds_is_delivered_after_a_relay_wipe(start_mesh):
+    mesh = start_mesh(duration_s=1800)
+    mesh.apply_action("crash", ["ben"])
+    message_id = mesh.send_message("ana", "ben", "return to base")
+    mesh.wait_until(lambda: mesh.get_message_state(message_id) is WriteState.ACKNOWLEDGED, 60)
+    mesh.apply_action("crash", ["ana"])  # Otherwise it relays, and advertises the message in turns.
+    for action in ("crash", "wipe", "start"):
+        mesh.apply_action(action, ["ridge"])
+    mesh.advance(300)
+    mesh.apply_action("start", ["ben"])
+    mesh.advance(120)
+    mesh.apply_action("start", ["ana"])
+    mesh.advance(900)
+    assert read_texts(mesh, "ben") == ["return to base"]
+    assert mesh.get_message_state(message_id) is WriteState.DELIVERED
+
+
+@pytest.mark.parametrize("recipient", ["ben", "#all"])
+def test_holder_that_compares_no_summary_supplies_the_message(start_mesh, monkeypatch, recipient):
+    mesh = start_mesh(duration_s=1800)
+    mesh.apply_action("partition", ["ana", "cho"])
+    first_id = mesh.send_message("ana", recipient, "first")
+    mesh.wait_until(lambda: mesh.get_message_state(first_id) is not WriteState.PENDING, 180)
+    mesh.apply_action("crash", ["cho"])
+    second_id = mesh.send_message("ana", recipient, "second")
+    second = mesh.get_node("ana")._state.store.get_record(second_id)
+    mesh.apply_action("crash", ["ana"])
+    mesh.get_node("ridge")._state.merge_record(
+        second, DISTANT_PAST_US, mesh.get_node("ridge")._now_us
+    )
+    mesh.apply_action("heal")
+    mesh.apply_action("start", ["cho"])
+    for name in ("receive_summary", "receive_filter", "add_requests", "add_sweep"):
+        monkeypatch.setattr(mesh.get_node("cho")._gossip._repair, name, lambda *_: None)
+    mesh.wait_until(lambda: len(mesh.read_inbox("ben")) >= 2, 600)
+    assert describe_events(each.event for each in mesh.read_inbox("ben")) == ["first", "second"]

@@ -4,9 +4,11 @@ import random
 
 import pytest
 
+from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.scenario.model import Action, Event, Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
+from tests.support.detached_node import DetachedNode
 
 
 def run_mesh(output_directory, roster_count, walk_in_count=0, idle_count=0):
@@ -37,3 +39,17 @@ def test_walk_ins_that_outnumber_the_roster_get_report_slots(tmp_path):
 def test_idle_radios_on_the_roster_do_not_slow_the_others(tmp_path):
     result = run_mesh(tmp_path, roster_count=19, idle_count=200)
     assert result.summary["telemetry_staleness_s"]["p95"] <= 60
+
+
+def test_walk_in_whose_report_slot_is_too_late_sends_its_notice_in_extra_frames(start_mesh):
+    names = [f"walk-in-{index}" for index in range(40)]
+    mesh = start_mesh(walk_in_names=names, duration_s=2000)
+    mesh.apply_action("start", names)
+    mesh.advance(1200)
+    for name in names[::4]:
+        node = DetachedNode(mesh, name)
+        node.node.begin_shutdown(node.now_us)
+        node.advance(29)
+        grid = node.node._gossip.grid
+        slots = (grid.find_next_slot(time_us + 1) - 1 for time_us, _ in node.transmissions)
+        assert set(map(grid.get_kind, slots)) - {SlotKind.WINDOW}, name

@@ -57,7 +57,7 @@ class ProtocolStack:
         self.events = []
         self.shown_copies = []
         self._rng = random.Random(f"{seed}/{self.address}")
-        self._boot_node(True)
+        self.boot()
 
     @property
     def now_us(self):
@@ -71,19 +71,33 @@ class ProtocolStack:
     def review_us(self):
         return self.boot_us + self.state.next_review_us
 
-    def restart(self, records=None, is_clock_set=True):
-        """Crash after `RESTART_DURATION_S`, and boot from `records` or else from the disk.
+    def boot(self, records=None, is_clock_set=True):
+        """Boot now, from `records` or else from the disk.
 
         With `is_clock_set`, the node has heard no mesh and started its own clock.
         """
+        self.records = dict(self.records if records is None else records)
+        error_s = self.wall_clock_error_s
+        self.boot_us = self.timeline.now_us
+        wall_s = 0 if error_s is None else START_WALL_CLOCK_S + self.boot_us / SECOND_US + error_s
+        self.context = NodeContext(
+            BootContext(self.provisioning, self.records, self._rng, wall_s, {})
+        )
+        bodies = MessageBodies(self.provisioning.private_key)
+        self.state = NodeState(self.context, bodies, self.grid.catch_up_us)
+        self.framer = Framer(self.context, self.grid, self.state.clock)
+        if is_clock_set:
+            self.state.note_clock(None, 0)
+        self.sync_effects()
+
+    def restart(self, records=None):
         self.timeline.advance(RESTART_DURATION_S)
         self.sync_effects()
-        self.records = dict(self.records if records is None else records)
-        self._boot_node(is_clock_set)
+        self.boot(records)
         return self
 
-    def wipe(self, is_clock_set=True):
-        return self.restart({}, is_clock_set)
+    def wipe(self):
+        return self.restart({})
 
     def take_snapshot(self):
         self.sync_effects()
@@ -188,8 +202,8 @@ class ProtocolStack:
             self.synchronize_clocks(relay)
             self.state.note_alive([each.address for each in heard_nodes], self.now_us, self.now_us)
             for sender in list(self.state.store.rings):
-                if numbers := self.state.list_missing_numbers(sender, False):
-                    self.state.note_lacked_elsewhere(sender, tuple(numbers), self.now_us)
+                for missing in self.state.list_missing_messages(sender, False):
+                    self.state.note_lacked_elsewhere(missing, self.now_us)
         return self.take_inbox_entries()
 
     def create_body(self, kind=SlotKind.TURN, now_us=0):
@@ -205,17 +219,3 @@ class ProtocolStack:
         """Authenticate `data` as a body, whatever its content and size."""
         header = Header(True, self.address, self.context.session_id, slot)
         return seal_frame(self.context.network.key, header, data)
-
-    def _boot_node(self, is_clock_set):
-        error_s = self.wall_clock_error_s
-        self.boot_us = self.timeline.now_us
-        wall_s = 0 if error_s is None else START_WALL_CLOCK_S + self.boot_us / SECOND_US + error_s
-        self.context = NodeContext(
-            BootContext(self.provisioning, self.records, self._rng, wall_s, {})
-        )
-        bodies = MessageBodies(self.provisioning.private_key)
-        self.state = NodeState(self.context, bodies, self.grid.catch_up_us)
-        self.framer = Framer(self.context, self.grid, self.state.clock)
-        if is_clock_set:
-            self.state.note_clock(None, 0)
-        self.sync_effects()

@@ -1,0 +1,51 @@
+"""A relay sends the evidence that its readers lack, and stops once they have had it."""
+
+import numpy as np
+import pytest
+
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.core.records import POSITION, Cell
+from cellmesh.protocol.core.rows import TICK_MS, Form, Row
+from cellmesh.protocol.sync.liveness import Liveness
+from cellmesh.protocol.sync.row_selection import RowSelector
+from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
+
+NOW_US = 480 * SECOND_US  # Before the first set with ages.
+
+
+def list_sets(relay, liveness):
+    body = relay.create_body(now_us=NOW_US)
+    liveness.add_set(body, NOW_US)
+    return body.items
+
+
+def create_liveness(relay):
+    relay.state.note_alive(range(10, 640, 2), 300 * SECOND_US, NOW_US)
+    return Liveness(relay.context, relay.state)
+
+
+def test_sets_of_a_cold_start_cover_every_heard_owner_and_then_stop(ridge):
+    liveness = create_liveness(ridge)
+    sets = [item for _ in range(40) for item in list_sets(ridge, liveness)]
+    assert all(any(item.mask >> owner & 1 for item in sets) for owner in range(10, 640, 2))
+    assert list_sets(ridge, liveness) == []
+
+
+@pytest.mark.parametrize("exposed_span", [range(320), range(320, 640)])
+def test_set_covers_the_owners_that_overheard_sets_omitted(ridge, exposed_span):
+    liveness = create_liveness(ridge)
+    item = LivenessSet(ridge.mesh_us // LIVENESS_STEP_US + 5, exposed_span, ())
+    liveness.risks.note_turn([item], 3, ridge.mesh_us + NOW_US)
+    (item,) = list_sets(ridge, liveness)
+    assert item.span[len(item.span) // 2] not in exposed_span
+
+
+@pytest.mark.parametrize(("gain", "expected_address"), [(0, 1), (8, 9)])
+def test_heartbeat_of_an_expiring_owner_goes_before_a_fix(ridge, gain, expected_address):
+    selector = RowSelector(ridge.context, ridge.grid, ridge.state)
+    ridge.state.note_alive([1, 9], 0, 0)
+    row = Row(1, Form.FIX, 1, Cell(1, POSITION, TICK_MS, (1, 0)))
+    selector.note_rows([row], [row], 0, 0)
+    selector.set_evidence_gains(np.array([0.0] * 9 + [gain]))
+    assert selector.list_rows(1, 0)[0][0].address == expected_address
+    assert selector.count_overdue_owners() == bool(gain)

@@ -1,0 +1,92 @@
+"""The order of statuses across lost disks, where no node has a wall clock."""
+
+import pytest
+
+from cellmesh.protocol.core.records import STATUS
+
+
+@pytest.fixture(autouse=True)
+def unset_wall_clocks(ana, ben):
+    for node in (ana, ben):
+        node.wall_clock_error_s = None
+        node.wipe()
+
+
+def exchange_statuses(owner, reader):
+    """Return the statuses that the two show after they have exchanged all records."""
+    owner.timeline.advance(30)
+    for _ in range(2):
+        reader.receive_all(owner)
+        owner.receive_all(reader)
+    return {node.view_owner(owner).cells[STATUS].copy.value for node in (owner, reader)}
+
+
+@pytest.mark.parametrize("has_contact", [True, False])
+def test_statuses_keep_their_order_above_a_lost_one(ana, ben, has_contact):
+    """Without contact, the snapshot equals a wiped disk that is written last, and so it wins."""
+    ana.wall_clock_error_s = 0
+    ana.restart().write_status("lost")
+    ben.receive_all(ana)
+    ana.wall_clock_error_s = None
+    ana.wipe().write_status("all clear")
+    if has_contact:
+        ana.synchronize_clocks(ben)
+    snapshot = ana.take_snapshot()
+    ana.write_status("need help")
+    assert exchange_statuses(ana, ben) == {"need help"}
+    ana.restart(snapshot)
+    assert exchange_statuses(ana, ben) == {"need help" if has_contact else "all clear"}
+
+
+def test_status_on_the_mesh_clock_outranks_a_lost_one_that_arrives_later(ana, ben):
+    ana.synchronize_clocks(ben)
+    _, lost = (ana.write_status(text) for text in ("first", "second"))
+    ana.wipe().synchronize_clocks(ben)
+    ben.merge_records(ana.write_status("third"), lost)
+    assert ben.get_cell(ana, STATUS).value == "third"
+
+
+def test_restored_status_yields_to_one_that_has_replaced_it(ana, ben):
+    ana.restart().write_status("all clear")
+    exchange_statuses(ana, ben)
+    snapshot = ana.take_snapshot()
+    ana.wipe().write_status("need help")
+    assert exchange_statuses(ana, ben) == {"need help"}
+    assert exchange_statuses(ana.restart(snapshot), ben) == {"need help"}
+
+
+def test_adopted_status_yields_to_a_later_one(ana, ben):
+    writes = []
+    for text in ("all clear", "need help", "rescued"):
+        writes.append(ana.write_status(text))
+        ana.wipe().synchronize_clocks(ben)
+    for write in writes:
+        ana.merge_records(write)
+        assert ana.get_cell(ana, STATUS).value == write.value
+        ana.restart()
+
+
+@pytest.mark.parametrize("boot_count", [6, 7, 8, 20])
+def test_status_after_a_wipe_outranks_those_of_many_boots(ana, ben, boot_count):
+    snapshots = []
+    for index in range(boot_count):
+        last = ana.write_status(f"boot {index}")
+        ana.synchronize_clocks(ben)
+        snapshots.append(ana.restart().take_snapshot())
+    ben.merge_records(last)
+    for snapshot in snapshots:
+        assert exchange_statuses(ana.restart(snapshot), ben) == {last.value}
+    ana.wipe().write_status("need help")
+    assert exchange_statuses(ana.restart(), ben) == {"need help"}
+
+
+def test_status_survives_a_second_wipe(ana, ben):
+    ana.wall_clock_error_s = 0
+    ana.restart()
+    ana.wall_clock_error_s, writes = None, []
+    for text in ("all clear", "need help"):
+        ana.synchronize_clocks(ben)
+        writes.append(ana.write_status(text))
+        ana.wipe()
+    ben.merge_records(*reversed(writes))
+    assert exchange_statuses(ana, ben) == {"need help"}
