@@ -5,7 +5,7 @@ import pytest
 from cellmesh.protocol.provisioning import Enrolment, NodeKind, provision_network
 from cellmesh.scenario.model import RadioConfig
 from cellmesh.simulation.provisioning import create_radio_settings
-from tests.support.protocol_stack import ProtocolStack
+from tests.support.protocol_stack import ProtocolStack, Timeline
 from tests.support.small_mesh import start_mesh
 
 __all__ = ["start_mesh"]
@@ -32,20 +32,30 @@ def network(provisionings):
 
 
 @pytest.fixture
-def ana(provisionings):
-    return ProtocolStack(provisionings["ana"])
+def timeline():
+    return Timeline()
 
 
 @pytest.fixture
-def ben(provisionings):
-    return ProtocolStack(provisionings["ben"])
+def ana(provisionings, timeline):
+    return ProtocolStack(provisionings["ana"], timeline)
 
 
 @pytest.fixture
-def cho(provisionings):
-    return ProtocolStack(provisionings["cho"])
+def ben(provisionings, timeline):
+    return ProtocolStack(provisionings["ben"], timeline)
 
 
 @pytest.fixture
-def ridge(provisionings):
-    return ProtocolStack(provisionings["ridge"])
+def cho(provisionings, timeline):
+    return ProtocolStack(provisionings["cho"], timeline)
+
+
+@pytest.fixture
+def dee(provisionings, timeline):
+    return ProtocolStack(provisionings["dee"], timeline)
+
+
+@pytest.fixture
+def ridge(provisionings, timeline):
+    return ProtocolStack(provisionings["ridge"], timeline)

@@ -3,10 +3,12 @@
 import pytest
 
 from cellmesh.node.writes import PositionWrite, StatusWrite
-from cellmesh.protocol.cells.rows import POSITION, Form
-from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.core.records import END
+from cellmesh.protocol.core.rows import Form
+from cellmesh.protocol.core.store import MAX_ROW_LOG_SIZE
+from cellmesh.protocol.effects import GoneWithdrawn
 from cellmesh.protocol.interface import OwnerState
-from cellmesh.protocol.node import SHUTDOWN_TIMEOUT_US
 from cellmesh.protocol.values import CellKind
 
 
@@ -56,20 +58,6 @@ def test_reader_that_was_off_during_a_shutdown_reports_it(start_mesh):
     mesh.apply_action("start", ["ben"])
     mesh.wait_until(lambda: get_state(mesh) is OwnerState.GONE, 300)
     assert mesh.finish().violations == []
-
-
-def test_notice_of_an_earlier_session_does_not_mark_a_running_owner_as_gone(ana, ben):
-    address = ana.session.owner
-    ana.state.owner.write_position(0, 45, -120)
-    ben.merge_entries(ana.session)
-    ben.state.merge_rows([ana.state.get_row(address, Form.FULL, 0)], ben.now_us)
-    assert ben.state.replica.get_state(address) is OwnerState.ALIVE
-    ana.state.owner.end_session(10 * SECOND_US)
-    ben.now_us = 100 * SECOND_US
-    ben.state.replica.note_evidence([address], 90 * SECOND_US, ben.now_us)
-    ben.merge_entries(ana.state.store.get_entry(("end", address)), created_us=10 * SECOND_US)
-    assert ben.state.replica.get_state(address) is OwnerState.ALIVE
-    assert POSITION in ben.state.replica.get_cells(address, ben.now_us)
 
 
 def test_restarted_readers_show_the_position_of_a_wiped_owner(start_mesh):
@@ -125,49 +113,6 @@ def test_adopted_status_is_not_dated_to_its_adoption(start_mesh):
     assert age_us is None or age_us >= 400 * SECOND_US
 
 
-@pytest.mark.parametrize("is_shut_down", [False, True])
-def test_gone_owner_that_is_heard_in_an_unknown_session_is_catching_up(ana, ben, is_shut_down):
-    address, replica = ana.session.owner, ben.state.replica
-    if is_shut_down:
-        ana.state.owner.end_session(0)
-        ben.merge_entries(ana.state.store.get_entry(("end", address)))
-        replica.note_evidence([address], 30 * SECOND_US, 60 * SECOND_US)
-        assert replica.get_state(address) is OwnerState.GONE
-    replica.expire_owners(1000 * SECOND_US)
-    replica.note_evidence([address], 90 * SECOND_US, 1000 * SECOND_US)
-    assert replica.get_state(address) is OwnerState.GONE
-    replica.note_evidence([address], 990 * SECOND_US, 1000 * SECOND_US)
-    assert ben.context.effects.changed_owners == [address]
-    while replica.next_expiry_us < 1890 * SECOND_US:
-        replica.expire_owners(replica.next_expiry_us)
-    assert replica.get_state(address) is OwnerState.CATCHING_UP
-    assert replica.next_expiry_us <= 1900 * SECOND_US
-    replica.expire_owners(replica.next_expiry_us)
-    assert replica.get_state(address) is OwnerState.GONE
-
-
-def test_second_restart_does_not_renew_the_timeout_of_a_dead_radio(ana, ben):
-    address = ana.session.owner
-    ben.state.replica.expire_owners(600 * SECOND_US)
-    ben = ben.boot_successor()
-    ben.state.replica.note_evidence([address], -605 * SECOND_US, 10 * SECOND_US)
-    replica = ben.boot_successor().state.replica
-    replica.expire_owners(300 * SECOND_US)
-    assert replica.get_state(address) is OwnerState.GONE
-
-
-@pytest.mark.parametrize(
-    ("evidence_s", "expected"), [(-120, OwnerState.GONE), (60, OwnerState.CATCHING_UP)]
-)
-def test_notice_without_an_age_yields_only_to_later_evidence(ana, ben, evidence_s, expected):
-    address, replica = ana.session.owner, ben.state.replica
-    ana.state.owner.end_session(0)
-    ben.merge_entries(ana.state.store.get_entry(("end", address)), created_us=DISTANT_PAST_US)
-    replica.note_evidence([address], evidence_s * SECOND_US, 90 * SECOND_US)
-    replica.expire_owners(160 * SECOND_US)
-    assert replica.get_state(address) is expected
-
-
 @pytest.mark.parametrize("running_time_s", [0.1, 5, 15])
 @pytest.mark.parametrize("stop_action", ["crash", "shutdown"])
 def test_shutdown_soon_after_a_wipe_is_reported(start_mesh, stop_action, running_time_s):
@@ -221,38 +166,74 @@ def test_gone_owner_returns_without_the_cells_that_it_has_replaced(start_mesh, i
     assert mesh.finish().violations == []
 
 
-def test_notice_at_the_end_of_a_shutdown_is_reported_within_two_minutes_of_its_start(ana, ben):
-    """A notice in a report has the time of its frame. The last status never arrives."""
-    address, replica = ana.session.owner, ben.state.replica
-    ana.state.owner.write_cell(0, CellKind.STATUS, "need help")
-    ana.state.owner.end_session(0)
-    ben.now_us = SHUTDOWN_TIMEOUT_US
-    ben.merge_entries(ana.state.store.get_entry(("end", address)), created_us=SHUTDOWN_TIMEOUT_US)
-    replica.expire_owners(replica.next_expiry_us - 1)  # Another owner's timer.
-    assert replica.get_state(address) is OwnerState.ALIVE
-    assert replica.next_expiry_us < 120 * SECOND_US
-    replica.expire_owners(replica.next_expiry_us)
-    assert replica.get_state(address) is OwnerState.GONE
-
-
-@pytest.mark.parametrize("has_restarted", [False, True])
-def test_notice_without_an_age_waits_if_its_owner_was_just_heard(ana, ben, has_restarted):
-    address, replica = ana.session.owner, ben.state.replica
-    ben.merge_entries(ana.session)
-    ana.state.owner.end_session(0)
-    ben.now_us = 300 * SECOND_US
-    replica.note_evidence([address], 295 * SECOND_US, ben.now_us)
-    ben.merge_entries(ana.state.store.get_entry(("end", address)), created_us=DISTANT_PAST_US)
-    assert replica.get_state(address) is not OwnerState.GONE
-    if has_restarted:
-        replica.note_evidence([address], 350 * SECOND_US, 350 * SECOND_US)
-    replica.expire_owners(375 * SECOND_US)
-    assert (replica.get_state(address) is OwnerState.GONE) != has_restarted
-
-
 def test_gone_report_that_a_client_has_read_survives_a_crash(start_mesh):
     mesh = start_mesh()
     mesh.apply_action("shutdown", ["ana"])
     mesh.wait_until(lambda: get_state(mesh) is OwnerState.GONE, 120, step_s=0.005)
     restart_node(mesh, "ben")
     assert get_state(mesh) is OwnerState.GONE
+
+
+def test_notice_of_an_earlier_boot_does_not_mark_a_running_owner_as_gone(ana, ben, timeline):
+    ana.write_position(45)
+    ben.receive_all(ana)
+    ana.state.end_session(ana.now_us)
+    end = ana.get_cell(ana, END)
+    ana.restart()
+    timeline.advance(70)
+    ben.synchronize_clocks(ana)
+    timeline.advance(10)
+    ben.merge_records(end, age_s=91)
+    timeline.advance(120)
+    view = ben.view_owner(ana)
+    assert (view.state, CellKind.POSITION in view.cells) == (OwnerState.ALIVE, True)
+
+
+@pytest.mark.parametrize("is_shut_down", [False, True])
+def test_gone_owner_that_is_only_heard_of_is_catching_up(ana, ben, timeline, is_shut_down):
+    def note_evidence(time_s):
+        ben.state.note_alive([ana.address], time_s * SECOND_US, ben.now_us)
+        return ben.view_owner(ana).state
+
+    if is_shut_down:
+        ana.state.end_session(0)
+        ben.merge_records(ana.get_cell(ana, END), age_s=1)
+        timeline.advance(59)
+        assert note_evidence(30) is OwnerState.GONE
+    timeline.advance(1000 - ben.now_us / SECOND_US)
+    assert note_evidence(90) is OwnerState.GONE
+    assert note_evidence(990) is OwnerState.CATCHING_UP
+    assert ben.take_events(GoneWithdrawn) == [GoneWithdrawn(ana.address)]
+    timeline.advance(889)
+    assert ben.view_owner(ana).state is OwnerState.CATCHING_UP
+    timeline.advance(1)
+    assert ben.view_owner(ana).state is OwnerState.GONE
+
+
+def test_second_restart_does_not_renew_the_timeout_of_a_dead_radio(ana, ben, timeline):
+    timeline.advance(600)
+    ben.restart().state.note_alive([ana.address], -615 * SECOND_US, 0)
+    ben.restart()
+    timeline.advance(300)
+    assert ben.view_owner(ana).state is OwnerState.GONE
+
+
+@pytest.mark.parametrize("write_count", [1, MAX_ROW_LOG_SIZE, 2 * MAX_ROW_LOG_SIZE + 1])
+def test_crashed_reader_returns_the_last_shown_position_to_a_restored_owner(ana, ben, write_count):
+    def show_position():
+        ben.synchronize_clocks(ana)
+        ben.receive_frame(ana, row_forms=[(ana, Form.FULL)])
+        cell = ben.view_owner(ana).cells.get(CellKind.POSITION)
+        return cell and cell.copy.value
+
+    ana.write_position(45)
+    show_position()
+    snapshot = ana.take_snapshot()
+    for number in range(write_count):
+        expected = ana.write_position(45.01 + number / 100).value
+        assert show_position() == expected
+    ana.restart(snapshot)
+    ben.restart().timeline.advance(30)
+    assert show_position() is None
+    ana.receive_all(ben)
+    assert show_position() == expected

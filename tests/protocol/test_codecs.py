@@ -1,4 +1,4 @@
-"""Round trips of every item and entry, and the decoder's response to other input."""
+"""Round trips of every item and record, and the decoder's response to other input."""
 
 import contextlib
 
@@ -6,28 +6,26 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from cellmesh.protocol.context import SECOND_US
-from cellmesh.protocol.entries import SESSION_ID_MODULUS
+from cellmesh.protocol.core.clock import MAX_WALL_CLOCK_US, MIN_CLOCK_US
+from cellmesh.protocol.core.records import SESSION_ID_BITS, compute_fingerprint
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.wire.bits import MAX_UNSIGNED, BitReader, BitWriter, MalformedFrameError
 from cellmesh.protocol.wire.frame_codec import (
     AGE_UNIT_US,
     FrameBody,
-    decode_entry,
     decode_items,
-    encode_entry,
+    decode_record,
+    encode_record,
 )
 from cellmesh.protocol.wire.frames import FrameOrigin, Update
-from tests.support.item_generator import ENTRY_TYPES, ITEM_TYPES, ItemGenerator, encode_items
-
-TEN_YEARS_US = 10 * 365 * 86_400 * SECOND_US
+from tests.support.item_generator import ITEM_TYPES, RECORD_TYPES, ItemGenerator, encode_items
 
 reproducible = settings(max_examples=60, deadline=None, derandomize=True, database=None)
 origins = st.builds(
     FrameOrigin,
     st.integers(0, MAX_NODE_COUNT - 1),
-    st.integers(0, SESSION_ID_MODULUS - 1),
-    st.integers(0, TEN_YEARS_US),
+    st.integers(0, (1 << SESSION_ID_BITS) - 1),
+    st.integers(MIN_CLOCK_US, MAX_WALL_CLOCK_US),
     st.booleans(),
 )
 rngs = st.randoms(use_true_random=True)
@@ -42,7 +40,6 @@ def assert_equivalent(decoded_items, expected_items):
             assert decoded == expected
             continue
         assert decoded.content == expected.content
-        assert decoded.has_lost_disk == expected.has_lost_disk
         if expected.created_us < 0:
             assert decoded.created_us < 0
         else:
@@ -77,19 +74,22 @@ def test_item_round_trips(network, item_type, origin, rng):
     assert_equivalent(decode_items(network, origin, encode_items(network, origin, items)), items)
 
 
-@pytest.mark.parametrize("entry_type", ENTRY_TYPES)
+@pytest.mark.parametrize("record_type", RECORD_TYPES)
 @reproducible
 @given(origin=origins, rng=rngs)
-def test_entry_round_trips_without_a_frame(network, entry_type, origin, rng):
-    entry = ItemGenerator(rng, origin).draw_content(entry_type)
-    decoded = decode_entry(network, encode_entry(network, entry))
-    assert (decoded, decoded.fingerprint) == (entry, entry.fingerprint)
+def test_record_round_trips_without_a_frame(network, record_type, origin, rng):
+    record = ItemGenerator(rng, origin).draw_content(record_type)
+    decoded = decode_record(network, encode_record(network, record))
+    assert (decoded, compute_fingerprint.__wrapped__(decoded)) == (
+        record,
+        compute_fingerprint(record),
+    )
 
 
 @reproducible
 @given(origin=origins, rng=rngs, delays_us=st.lists(st.integers(0, 10**9), min_size=2))
 def test_relaying_adds_no_error_to_a_creation_time(network, origin, rng, delays_us):
-    items = expected = [ItemGenerator(rng, origin).draw_item(rng.choice(ENTRY_TYPES))]
+    items = expected = [ItemGenerator(rng, origin).draw_item(rng.choice(RECORD_TYPES))]
     for delay_us in delays_us:
         origin = origin._replace(time_us=origin.time_us + delay_us)
         items = decode_items(network, origin, encode_items(network, origin, items))

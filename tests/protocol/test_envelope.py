@@ -7,74 +7,77 @@ import pytest
 
 from cellmesh.node.writes import StatusWrite
 from cellmesh.protocol.access.slots import SlotKind
-from cellmesh.protocol.cells.rows import Form
-from cellmesh.protocol.context import SECOND_US
-from cellmesh.protocol.wire import envelope
-from cellmesh.protocol.wire.envelope import HeaderForm
+from cellmesh.protocol.core.rows import Form
+from cellmesh.protocol.wire import crypto, envelope
 from cellmesh.protocol.wire.frames import Rows, Update
 from tests.support.detached_node import DetachedNode
 from tests.support.protocol_stack import ProtocolStack
 
+HEADER_FORMS = pytest.mark.parametrize("has_clock", [False, True], ids=["short", "with clock"])
+
 
 @pytest.fixture
 def slot(ana):
-    return ana.grid.get_slot(SlotKind.WINDOW, 1000)
+    return ana.grid.find_slot(SlotKind.WINDOW, ana.grid.find_next_slot(ana.mesh_us), 1000)
 
 
-def open_in_slot(receiver, slot, payload):
-    return receiver.envelope.open_frame(receiver.grid.get_start_us(slot) + 1, payload)
+def open_in_slot(receiver, slot, payload, delay_us=1):
+    request_us = receiver.grid.get_start_us(slot) + delay_us - receiver.mesh_us
+    return receiver.framer.open_payload(request_us, payload)
 
 
-@pytest.mark.parametrize("form", HeaderForm)
-def test_frame_opens_once(ana, ben, slot, form):
-    ben.merge_entries(ana.session)
-    items = (Update(ana.send_message("#all", "copy"), 0),)
-    payload = ana.seal_items(slot, items, form)
+@HEADER_FORMS
+def test_frame_opens_once_at_a_node_that_has_never_heard_its_sender(ana, ben, slot, has_clock):
+    items = (Update(ana.send_message("#all", "copy"), ana.mesh_us),)
+    payload = ana.seal_items(slot, items, has_clock)
     frame = open_in_slot(ben, slot, payload)
     assert (frame.slot, frame.items) == (slot, items)
-    assert frame.origin[:2] == (ana.session.owner, ana.session.session_id)
+    assert frame.origin[:2] == (ana.address, ana.context.session_id)
     assert open_in_slot(ben, slot, payload) is None
 
 
-@pytest.mark.parametrize("form", HeaderForm)
-def test_only_a_short_header_needs_the_senders_session(ana, ben, slot, form):
-    frame = open_in_slot(ben, slot, ana.seal_items(slot, [], form))
-    assert (frame is None) == (form in (HeaderForm.SHORT, HeaderForm.WITH_PREDECESSORS))
+@HEADER_FORMS
+def test_only_a_header_with_the_clock_opens_without_it(ana, ben, slot, has_clock):
+    frame = open_in_slot(ben, slot - 1000, ana.seal_items(slot, [], has_clock))
+    assert (frame is not None) == has_clock
 
 
-@pytest.mark.parametrize("form", HeaderForm)
-def test_only_a_header_with_the_clock_opens_without_it(ana, ben, slot, form):
-    ben.merge_entries(ana.session)
-    frame = open_in_slot(ben, 0, ana.seal_items(slot, [], form))
-    assert (frame is not None) == (form is HeaderForm.WITH_CLOCK)
-
-
-@pytest.mark.parametrize("form", HeaderForm)
-def test_frame_of_a_past_slot_is_refused_by_a_node_that_missed_it(ana, ben, slot, form):
-    ben.merge_entries(ana.session)
-    payload = ana.seal_items(slot, [], form)
+@HEADER_FORMS
+def test_frame_of_a_past_slot_is_refused_by_a_node_that_missed_it(ana, ben, slot, has_clock):
+    payload = ana.seal_items(slot, [], has_clock)
     assert not any(open_in_slot(ben, slot + delay, payload) for delay in range(1, 300))
+
+
+@pytest.mark.parametrize(("lag_us", "expected"), [(0, False), (500_000, True)])
+def test_turn_that_is_late_within_its_slot_shows_a_lagging_clock(ana, ben, slot, lag_us, expected):
+    slot = ana.grid.find_slot(SlotKind.TURN, slot)
+    assert open_in_slot(ben, slot, ana.seal_items(slot, []), 1 + lag_us) is not None
+    assert ben.framer.has_lagging_neighbour == expected
 
 
 @pytest.mark.parametrize("age_s", [0, 15, 29])
 @pytest.mark.parametrize("position", [(45.09, -119.88), (44.91, -120.12), (45, -120)])
-def test_position_report_within_10_km_takes_at_most_11_bytes(ana, position, age_s):
-    slot = ana.grid.get_slot(SlotKind.REPORT, 3000)
-    now_us = ana.grid.get_start_us(slot)
-    ana.state.owner.write_position(now_us - age_s * SECOND_US, *position)
-    row = ana.state.get_row(ana.session.owner, Form.FIX, now_us)
+def test_position_within_10_km_takes_at_most_5_bytes(ana, position, age_s):
+    ana.timeline.advance(300)
+    ana.state.write_position(*position, ana.now_us)
+    ana.timeline.advance(age_s)
+    body, row = (
+        ana.create_body(SlotKind.REPORT, ana.now_us),
+        ana.state.get_row(ana.address, Form.FIX, ana.now_us),
+    )
     assert row.position is not None
-    assert len(ana.seal_items(slot, [Rows((row,))], HeaderForm.SHORT)) <= 11
+    assert body.count_bits(Rows((row,))) <= 5 * 8
 
 
 def test_nonces_never_repeat_across_restarts_wipes_and_restores(start_mesh, monkeypatch):
     nonces, encrypt = [], envelope.encrypt_with_nonce
 
     def record_nonce(key, nonce, *arguments):
-        nonces.append(nonce)
+        nonces.append((key, nonce))
         return encrypt(key, nonce, *arguments)
 
-    monkeypatch.setattr(envelope, "encrypt_with_nonce", record_nonce)
+    for module in (envelope, crypto):  # For frames, and for direct messages.
+        monkeypatch.setattr(module, "encrypt_with_nonce", record_nonce)
     mesh = start_mesh(duration_s=3000)
     all_nodes = range(len(mesh.provisionings))
     mesh.apply_action("snapshot", all_nodes)
@@ -84,9 +87,11 @@ def test_nonces_never_repeat_across_restarts_wipes_and_restores(start_mesh, monk
             for action in ("crash", *disk_actions, "start"):
                 mesh.apply_action(action, nodes)
             frames = mesh.capture_frames()
+            mesh.send_message("ana", "ben", "direct")
             mesh.advance(120)
             assert {frame.sender for frame in frames} >= set(map(mesh.get_index, nodes))
     assert len(set(nonces)) == len(nonces) > 200
+    assert sum(key != mesh.provisionings[0].network.key for key, _ in nonces) == 16
 
 
 @pytest.fixture
@@ -94,13 +99,15 @@ def mesh(start_mesh):
     return start_mesh()
 
 
-@pytest.mark.parametrize("form", HeaderForm)
-def test_altered_truncated_extended_and_random_frames_change_nothing(mesh, form):
+def create_update(sender):
+    return Update(sender.send_message("#all", "copy"), -1)
+
+
+@HEADER_FORMS
+def test_altered_truncated_extended_and_random_frames_change_nothing(mesh, has_clock):
     reader, sender = DetachedNode(mesh, "ben"), ProtocolStack(mesh.get_host("ana").provisioning)
-    sender.merge_entries(mesh.get_node("ridge")._state.owner.session)
-    assert reader.receive_frame(sender.seal_items(reader.wait_for_slot(), []))
     slot = reader.wait_for_slot(kind=SlotKind.WINDOW)
-    payload = sender.seal_items(slot, [Update(sender.send_message("#all", "copy"), 0)], form)
+    payload = sender.seal_items(slot, [create_update(sender)], has_clock)
     value, size_bytes, rng = int.from_bytes(payload), len(payload), random.Random(0)
     reader.assert_ignored(
         [
@@ -128,8 +135,8 @@ def test_frame_of_another_key_or_wire_version_or_the_own_address_changes_nothing
 def test_authentic_frame_with_a_malformed_body_changes_nothing(mesh):
     reader, sender = DetachedNode(mesh, "ben"), ProtocolStack(mesh.get_host("ana").provisioning)
     slot = reader.wait_for_slot(kind=SlotKind.WINDOW)
-    body = sender.envelope.create_body(HeaderForm.WITH_CLOCK, slot)
-    assert body.add_item(Update(sender.send_message("#all", "copy"), 0))
+    body = sender.framer.create_frame(slot).body
+    assert body.add_item(create_update(sender))
     data = body.writer.to_bytes()
     reader.assert_ignored([sender.seal_data(slot, each) for each in (data[:-1], data + b"\0\1")])
     assert reader.receive_frame(sender.seal_data(slot, data))

@@ -4,8 +4,6 @@ import random
 
 import pytest
 
-from cellmesh.protocol.wire.envelope import HeaderForm
-from cellmesh.protocol.wire.frames import Rows
 from tests.support.detached_node import MAX_FRAME_SIZE_BYTES, DetachedNode
 from tests.support.item_generator import ITEM_TYPES, ItemGenerator, encode_items
 from tests.support.protocol_stack import ProtocolStack
@@ -17,14 +15,12 @@ SEND_TIMEOUT_S = 120
 def draw_payload(rng, target, sender):
     """Return a frame with well-formed items, with such items altered, or with random bytes."""
     slot = target.wait_for_slot(rng.randrange(12))
-    origin = sender.envelope.create_body(HeaderForm.WITH_CLOCK, slot).origin
-    table = target.state.sessions
-    generator = ItemGenerator(rng, origin, map(table.get_session, target.network.roster))
+    origin = sender.framer.create_frame(slot).body.origin
+    sessions = [
+        (owner, link[0]) for owner, ring in target.state.store.rings.items() for link in ring
+    ]
+    generator = ItemGenerator(rng, origin, sessions)
     items = [generator.draw_item(rng.choice(ITEM_TYPES)) for _ in range(rng.randint(1, 3))]
-    for index, item in enumerate(items):
-        if isinstance(item, Rows) and rng.random() < 0.8:
-            owners = [row.address for row in item.rows if row.form]
-            items[index] = item._replace(session_check=table.compute_check(slot, owners))
     data = bytearray(encode_items(target.network, origin, items))
     if rng.random() < 0.2:
         data[rng.randrange(len(data))] ^= 1 << rng.randrange(8)
@@ -39,9 +35,11 @@ def assert_able_to_send(target, observer_provisioning):
     target.transmissions.clear()
     target.advance(SEND_TIMEOUT_S)
     observer = ProtocolStack(observer_provisioning)
-    observer.merge_entries(target.state.owner.session)
     for mesh_us, transmission in target.transmissions:
-        assert observer.envelope.open_frame(mesh_us + 1, transmission.payload) is not None
+        assert (
+            observer.framer.open_payload(mesh_us + 1 - observer.mesh_us, transmission.payload)
+            is not None
+        )
     senders = {each.sender for _, sent in target.transmissions for each in sent.message_ids}
     assert target.provisioning.member.address in senders
 

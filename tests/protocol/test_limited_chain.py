@@ -6,9 +6,8 @@ from itertools import combinations
 import pytest
 
 from cellmesh.protocol.access.slots import SlotKind
-from cellmesh.protocol.gossip.liveness import Liveness
 from cellmesh.protocol.interface import OwnerState
-from cellmesh.protocol.wire.envelope import HeaderForm
+from cellmesh.protocol.sync.liveness import Liveness
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 from cellmesh.scenario.model import Link, Message, Node, NodeKind, RadioConfig, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
@@ -77,12 +76,11 @@ def test_hidden_repeaters_with_one_colour_do_not_collide_in_most_turns(monkeypat
 
 def test_turn_that_yields_to_a_message_still_allows_an_urgent_set(ridge, monkeypatch):
     monkeypatch.setattr(ridge.grid, "are_turns_limited", True)
-    liveness = Liveness(ridge.context, ridge.clock, ridge.state.replica)
+    liveness = Liveness(ridge.context, ridge.state)
 
     def create_turn(now_us):
-        ridge.state.replica.note_evidence(range(3), now_us, now_us)
-        slot = ridge.grid.find_slot(SlotKind.TURN, ridge.grid.find_next_slot(now_us))
-        return ridge.envelope.create_body(HeaderForm.SHORT, slot)
+        ridge.state.note_alive(range(3), now_us, now_us)
+        return ridge.create_body(now_us=now_us)
 
     liveness.add_set(create_turn(now_us := 20 * LIVENESS_STEP_US), now_us)
     body = create_turn(now_us := 22 * LIVENESS_STEP_US)

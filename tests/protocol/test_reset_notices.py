@@ -5,91 +5,9 @@ import string
 
 import pytest
 
-from cellmesh.protocol.access.slots import SlotKind
-from cellmesh.protocol.wire.envelope import HeaderForm
-from cellmesh.protocol.wire.frames import Update
-from tests.support.inbox_events import deliver_messages, describe_events, skip_gap
+from tests.support.inbox_events import describe_events
 
-
-def create_snapshot(node):
-    node.take_events()
-    return dict(node.records)
-
-
-@pytest.mark.parametrize("is_message_held", [False, True])
-def test_notice_does_not_wait_for_the_next_delivery(ana, ben, is_message_held):
-    _, overtaken = (ana.send_message("#all", text) for text in ("lost", "overtaken"))
-    later = ana.boot_successor({}).send_message("#all", "later")
-    assert deliver_messages(ben, later) == ["later"]
-    assert deliver_messages(ben, overtaken if is_message_held else overtaken.session) == ["reset"]
-    assert describe_events(ben.boot_successor().boot_events) == []
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-overtaken-message-is-withheld.md"
-)
-def test_notice_precedes_the_overtaking_message_although_no_node_knows_of_the_loss(ana, ben):
-    overtaken = ana.send_message("#all", "overtaken")
-    later = ana.boot_successor({}).send_message("#all", "later")
-    assert deliver_messages(ben, later, overtaken)[0] != "later"
-
-
-def test_old_session_gives_no_further_notice_of_an_announced_wipe(ana, ben):
-    lost_session, ana = ana.session, ana.boot_successor({})
-    ana.merge_entries(lost_session)
-    messages = ana.send_message("#all", "a"), ana.boot_successor().send_message("#all", "b")
-    assert deliver_messages(ben, *messages, lost_session) == ["reset", "a", "b"]
-
-
-def test_early_notice_is_not_repeated_before_the_overtaken_message(ana, ben):
-    first, second = (ana.send_message("#all", text) for text in "ab")
-    later = ana.boot_successor({}).send_message("#all", "later")
-    expected = ["later", "reset", "a (order unknown)", "b (order unknown)"]
-    assert deliver_messages(ben, later, second, first) == expected
-
-
-@pytest.mark.parametrize("recipient", ["ben", "#all"])
-@pytest.mark.parametrize("is_held_first", [False, True])
-def test_blocked_message_without_a_link_to_it_reveals_a_restore(ana, ben, recipient, is_held_first):
-    snapshot = create_snapshot(ana)
-    _, blocked = (ana.send_message(recipient, text) for text in ("lost", "blocked"))
-    later = ana.boot_successor(snapshot).send_message("#all", "later")
-    if is_held_first:
-        assert deliver_messages(ben, blocked, later) == ["reset", "later"]
-    else:
-        assert deliver_messages(ben, later, blocked) == ["later", "reset"]
-
-
-@pytest.mark.parametrize("is_sender_restarted", [False, True])
-def test_link_into_an_old_gap_does_not_hide_a_restore(ana, ben, is_sender_restarted):
-    ana.send_message("#all", "skipped")
-    ana = ana.boot_successor() if is_sender_restarted else ana
-    snapshot = create_snapshot(ana)
-    ben.merge_entries(ana.send_message("#all", "shown"))
-    assert skip_gap(ben, ana) == ["gap 1-1", "shown"]
-    overtaken = ana.send_message("#all", "overtaken")
-    later = ana.boot_successor(snapshot).send_message("#all", "later")
-    assert deliver_messages(ben, later, overtaken)[0] == "reset"
-
-
-def test_gap_at_the_start_of_its_own_session_does_not_explain_an_overtaken_message(ana, ben):
-    ana.send_message("#all", "skipped")
-    snapshot = create_snapshot(ana)
-    overtaken = ana.send_message("#all", "overtaken")
-    ben.merge_entries(ana.boot_successor(snapshot).send_message("#all", "later"))
-    assert skip_gap(ben, ana) == ["gap 1-1", "later"]
-    assert deliver_messages(ben, overtaken) == ["reset", "overtaken (late)"]
-
-
-def test_new_history_of_a_restored_sender_does_not_put_its_last_session_before_the_loss(ana, ben):
-    snapshot = create_snapshot(ana)
-    overtaken = ana.send_message("#all", "overtaken")
-    ana = ana.boot_successor(snapshot)
-    later = ana.send_message("#all", "later")
-    ben.merge_entries(ana.session)
-    ana.merge_entries(overtaken)
-    ben.merge_entries(ana.session, created_us=ben.now_us)
-    assert deliver_messages(ben, later) == ["reset", "later"]
+GAP_TIMEOUT_S = 480
 
 
 @pytest.mark.parametrize("letter_count", [5, 180])
@@ -113,24 +31,107 @@ def read_inbox(mesh, node):
     return describe_events(entry.event for entry in mesh.read_inbox(node))
 
 
-def test_only_a_message_that_may_follow_the_loss_needs_the_flag(ana, ben):
-    earlier = ana.send_message("#all", "earlier")
-    ben.merge_entries(earlier)
-    assert not ben.state.needs_lost_disk_flag(earlier.id)
-    ana = ana.boot_successor({})
-    unaware = ana.send_message("#all", "unaware")
-    assert not ana.state.needs_lost_disk_flag(unaware.id)
-    ana.merge_entries(earlier.session)
-    aware = ana.send_message("#all", "aware")
-    ben.merge_entries(unaware, aware, created_us=ben.now_us)
-    flags = [ben.state.needs_lost_disk_flag(each.id) for each in (earlier, unaware, aware)]
-    assert flags == [False, True, False]
-    assert ana.state.needs_lost_disk_flag(unaware.id)
+@pytest.mark.parametrize("is_restored", [False, True], ids=["wipe", "restore"])
+def test_lost_disk_gives_one_reset_notice_and_marks_an_overtaken_message(ana, ben, is_restored):
+    first = ana.send_message("#all", "a")
+    snapshot = ana.take_snapshot() if is_restored else {}
+    second, overtaken = (ana.send_message("#all", text) for text in "bc")
+    assert ben.deliver_records(first, second) == ["a", "b"]
+    ana.restart(snapshot)
+    assert ben.deliver_records(ana.send_message("#all", "d"), age_s=1) == ["reset", "d"]
+    assert ben.deliver_records(overtaken) in (["c (late)"], ["c (order unknown)"])
+    assert ben.deliver_records(ana.send_message("#all", "e"), age_s=1) == ["e"]
 
 
-def test_flag_does_not_keep_a_message_out_of_a_frame(ana):
-    body = ana.envelope.create_body(HeaderForm.SHORT, ana.grid.find_slot(SlotKind.WINDOW, 0))
-    update = Update(ana.send_message("#all", "text"), 0)
-    body.free_bits = body.count_bits(update)
-    assert body.add_item(update._replace(has_lost_disk=True))
-    assert body.items == [update]
+@pytest.mark.parametrize("recipient", ["ben", "#all"])
+@pytest.mark.parametrize("is_restored", [False, True], ids=["wipe", "restore"])
+def test_message_of_unknown_age_after_a_lost_disk_has_an_unknown_order(
+    ana, ben, recipient, is_restored
+):
+    ben.wipe()
+    snapshot = ana.take_snapshot() if is_restored else {}
+    assert ben.deliver_records(ana.restart().restart().send_message("#all", "a")) == ["a"]
+    message = ana.restart(snapshot).send_message(recipient, "b")
+    assert ben.deliver_records(message) == ["reset", "b (order unknown)"]
+
+
+@pytest.mark.parametrize("is_reader_restarted", [False, True])
+@pytest.mark.parametrize("restart_count", [0, 1, 2, 9, 40])
+@pytest.mark.parametrize("has_common_message", [False, True])
+def test_restore_is_noticed_after_any_number_of_boots(
+    ana, ben, has_common_message, restart_count, is_reader_restarted
+):
+    """Of the lost disk, the reader holds only the header of a message to another reader."""
+    if has_common_message:
+        assert ben.deliver_records(ana.send_message("#all", "common")) == ["common"]
+    snapshot = ana.take_snapshot()
+    ben.merge_records(ana.restart().send_message("cho", "lost")._replace(body=None))
+    ana.restart(snapshot)
+    for _ in range(restart_count):
+        ana.restart()
+    if is_reader_restarted:
+        ben.restart()
+    assert ben.deliver_records(ana.send_message("#all", "a"), age_s=1) == ["reset", "a"]
+
+
+@pytest.mark.parametrize("is_header", [False, True])
+def test_notice_neither_waits_for_the_next_delivery_nor_recurs(ana, ben, is_header):
+    first, second = (ana.send_message("#all", text) for text in "ab")
+    assert ben.deliver_records(ana.wipe().send_message("#all", "later")) == ["later"]
+    assert ben.deliver_records(second._replace(body=None) if is_header else second) == ["reset"]
+    assert ben.restart().take_inbox_entries() == []
+    assert ben.deliver_records(second, first) == ["a (order unknown)", "b (order unknown)"]
+
+
+@pytest.mark.parametrize("recipient", ["ben", "#all"])
+@pytest.mark.parametrize("is_held_first", [False, True])
+def test_blocked_message_without_a_link_to_it_reveals_a_restore(ana, ben, recipient, is_held_first):
+    snapshot = ana.take_snapshot()
+    _, blocked = (ana.send_message(recipient, text) for text in ("lost", "blocked"))
+    later = ana.restart(snapshot).send_message("#all", "later")
+    if is_held_first:
+        assert ben.deliver_records(blocked, later) == ["reset", "later"]
+    else:
+        assert ben.deliver_records(later, blocked) == ["later", "reset"]
+
+
+@pytest.mark.parametrize("is_sender_restarted", [False, True])
+def test_link_into_an_old_gap_does_not_hide_a_restore(ana, ben, ridge, is_sender_restarted):
+    ana.send_message("#all", "skipped")
+    if is_sender_restarted:
+        ana.restart()
+    snapshot = ana.take_snapshot()
+    ben.merge_records(ana.send_message("#all", "shown"))
+    gap, shown = ben.wait_with_relay(ridge, GAP_TIMEOUT_S)
+    assert (gap in ("gap 0-1", "gap 1-1"), shown) == (True, "shown")
+    overtaken = ana.send_message("#all", "overtaken")
+    later = ana.restart(snapshot).send_message("#all", "later")
+    assert ben.deliver_records(later, overtaken)[0] == "reset"
+
+
+def test_sender_that_knows_of_its_lost_disk_makes_a_new_reader_wait_for_the_lost_messages(ana, ben):
+    earlier, other = ana.send_message("ben", "a"), ana.send_message("cho", "b")
+    ana.wipe().restart().merge_records(other)
+    messages = [ana.send_message("#all", text) for text in "cd"]
+    assert ben.deliver_records(*messages, other._replace(body=None)) == []
+    assert ben.deliver_records(earlier) == ["a", "c", "d"]
+
+
+@pytest.mark.parametrize("is_reader_restarted", [False, True])
+@pytest.mark.parametrize("is_message_held", [False, True])
+@pytest.mark.parametrize("is_restored", [False, True], ids=["wipe", "restore"])
+def test_lost_message_that_no_link_names_is_delivered_or_gets_a_gap_notice(
+    ana, ben, ridge, is_restored, is_message_held, is_reader_restarted
+):
+    """The sender recovers only its successor, which is for another reader."""
+    snapshot = ana.take_snapshot() if is_restored else {}
+    lost, successor = ana.send_message("ben", "lost"), ana.send_message("cho", "number 2")
+    assert ben.deliver_records(ana.restart(snapshot).send_message("ben", "later")) == ["later"]
+    ana.merge_records(successor)
+    entries = ben.deliver_records(ana.send_message("ben", "last"), successor._replace(body=None))
+    if is_reader_restarted:
+        ben.restart()
+    entries += ben.deliver_records(*[lost] * is_message_held)
+    entries += ben.wait_with_relay(ridge, GAP_TIMEOUT_S)
+    expected = ["reset", "lost" if is_message_held else "gap", "last"]
+    assert [each.split()[0] for each in entries] == expected

@@ -1,41 +1,11 @@
 """A walk-in's message is of use to its readers only together with the walk-in's identity."""
 
-from cellmesh.protocol.access.slots import SlotKind
-from cellmesh.protocol.cells.rows import Form
-from cellmesh.protocol.context import DISTANT_PAST_US
-from cellmesh.protocol.effects import MessageAcknowledged
-from cellmesh.protocol.entries import WalkIn
-from cellmesh.protocol.wire.envelope import HeaderForm
-from cellmesh.protocol.wire.frames import Update
-from tests.support.detached_node import DetachedNode
+import pytest
+
+from cellmesh.protocol.core.records import MEMBER
+from cellmesh.protocol.effects import MessageAcknowledged, MessageDelivered
+from cellmesh.protocol.interface import WriteState
 from tests.support.inbox import read_texts
-from tests.support.inbox_events import skip_gap
-from tests.support.protocol_stack import ProtocolStack
-
-
-def test_message_is_acknowledged_only_once_another_node_holds_the_identity(provisionings):
-    dee = ProtocolStack(provisionings["dee"])
-    message = dee.send_message("ben", "help")
-    dee.state.acknowledge_entry(message)
-    assert dee.take_events() == []
-    assert message.key not in dee.state.unacknowledged_entries
-    dee.state.acknowledge_entry(WalkIn(dee.context.member))
-    assert dee.take_events() == [MessageAcknowledged(message.id)]
-
-
-def test_requested_identity_goes_before_unsent_rows(start_mesh):
-    mesh = start_mesh([f"radio-{index}" for index in range(40)], ["dee"])
-    ridge, sent_count = DetachedNode(mesh, "ridge"), 0
-    identity, gossip = WalkIn(mesh.get_host("dee").provisioning.member), ridge.node._gossip
-    gossip.relay.queue.set_peers(set(), relay_count=10)
-    for first_slot in range(1000, 1040):
-        gossip.relay.rows._lags = [[1.0] * 1024 for _ in Form]
-        gossip.relay.queue.request_item(identity, DISTANT_PAST_US, 1, ridge.now_us)
-        slot = gossip.grid.find_slot(SlotKind.TURN, first_slot)
-        body = gossip._envelope.create_body(HeaderForm.SHORT, slot)
-        gossip.relay.fill_turn(body, slot, False, ridge.now_us)
-        sent_count += any(type(item) is Update and item.content == identity for item in body.items)
-    assert sent_count > 30
 
 
 def test_message_to_a_channel_of_walk_ins_arrives_after_its_holders_restart(start_mesh):
@@ -53,11 +23,68 @@ def test_message_to_a_channel_of_walk_ins_arrives_after_its_holders_restart(star
     mesh.wait_until(lambda: read_texts(mesh, "fay") == ["help"], 120)
 
 
-def test_key_of_a_delivered_message_survives_a_restart_of_the_reader(ben, provisionings):
-    dee = ProtocolStack(provisionings["dee"])
-    ben.merge_entries(dee.send_message("ben", "with the key"))
-    assert skip_gap(ben, dee) == ["with the key"]
-    ben = ben.boot_successor()
-    dee.state.acknowledge_entry(WalkIn(dee.context.member))
-    ben.merge_entries(dee.send_message("ben", "without the key"))
-    assert skip_gap(ben, dee) == ["without the key"]
+@pytest.mark.parametrize("recipient", ["ben", "#all"])
+def test_message_is_acknowledged_only_once_another_node_holds_the_identity(dee, recipient):
+    message = dee.send_acknowledged_message(recipient, "help")
+    assert dee.take_events(MessageAcknowledged) == []
+    assert message.key not in dee.state.unacknowledged
+    dee.state.note_held_elsewhere(dee.get_cell(dee, MEMBER))
+    assert dee.take_events(MessageAcknowledged) == [MessageAcknowledged(message.id)]
+
+
+def test_direct_message_waits_for_the_identity_which_then_survives_a_restart(ben, dee):
+    assert ben.deliver_records(dee.send_message("ben", "hello")) == []
+    ben.merge_records(dee.get_cell(dee, MEMBER))
+    (event,) = ben.take_events(MessageDelivered)
+    assert (event.sender_name, event.text) == ("dee", "hello")
+    assert ben.restart().deliver_records(dee.send_message("ben", "again")) == ["again"]
+
+
+def test_channel_message_does_not_wait_for_the_identity(ben, dee, timeline):
+    ben.merge_records(dee.send_message("#all", "a"))
+    timeline.advance(60)
+    assert ben.take_inbox_entries() == ["a"]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_reader_is_told_of_a_direct_message_that_it_cannot_decrypt(ben, dee, ridge, is_restarted):
+    ben.merge_records(dee.send_message("ben", "help"), dee.send_message("#all", "later"))
+    assert ben.wait_with_relay(ridge, 890) == []
+    assert ben.wait_with_relay(ridge, 2700) == ["gap 1-1", "later"]
+    if is_restarted:
+        ben.restart()
+    assert ben.deliver_records(dee.get_cell(dee, MEMBER)) == ["help (late)"]
+    assert ben.restart().take_inbox_entries() == []
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_message_to_a_walk_in_is_pending_until_its_identity_arrives(ana, ben, dee, is_restarted):
+    ana.synchronize_clocks(dee)
+    header, later = ana.send_message("dee", "gate code 4711"), ana.send_message("#all", "later")
+    ana.state.note_held_elsewhere(header)
+    if is_restarted:
+        ana.restart()
+    assert ana.state.get_message_state(header.id) is WriteState.PENDING
+    assert header.body is None
+    ben.receive_all(ana)
+    assert ben.take_inbox_entries() == ["later"]
+    assert dee.deliver_records(header, later) == []
+    ana.receive_all(dee)
+    dee.receive_all(ana)
+    assert dee.take_inbox_entries() == ["gate code 4711", "later"]
+    ana.receive_all(dee)
+    assert ana.state.get_message_state(header.id) is WriteState.DELIVERED
+
+
+def test_message_to_a_running_walk_in_whose_identity_has_not_arrived_is_delivered(start_mesh):
+    """The sender has heard the walk-in's frames, but its identity needs several of them."""
+    mesh = start_mesh(walk_in_names=["dee"])
+    frames = mesh.capture_frames()
+    mesh.apply_action("start", ["dee"])
+    mesh.wait_until(lambda: any(each.sender == mesh.get_index("dee") for each in frames), 60, 0.1)
+    assert mesh.get_owner("ana", "dee") is None
+    message_id = mesh.send_message("ana", "dee", "report to base")
+    assert mesh.get_message_state(message_id) is WriteState.PENDING
+    mesh.wait_until(lambda: mesh.get_message_state(message_id) is WriteState.DELIVERED, 120)
+    assert read_texts(mesh, "dee") == ["report to base"]
+    assert mesh.finish().violations == []

@@ -3,61 +3,22 @@
 import re
 from typing import get_args
 
-from cellmesh.protocol.cells.rows import (
-    CELL_KINDS,
-    POSITION,
-    ROW_KINDS,
-    SUBTICK_BITS,
-    SUBTICK_MASK,
-    TELEMETRY,
-    TEXT_KINDS,
-    TICK_US,
-    Cell,
-    Form,
-    build_row,
-)
-from cellmesh.protocol.entries import (
-    FINGERPRINT_BITS,
-    SESSION_ID_BITS,
-    SHORT_ID_BITS,
-    CellWrite,
-    Entry,
-    Link,
-    LostSession,
-    Message,
-    MessageRequest,
-    Receipt,
-    Session,
-    SessionEnd,
-    Site,
-    WalkIn,
-)
-from cellmesh.protocol.mail.recipients import FIRST_CHANNEL_CODE, FIRST_HASHED_CODE, is_direct
-from cellmesh.protocol.provisioning import KEY_SIZE_BYTES, MAX_NODE_COUNT, Member, NodeKind
-from cellmesh.protocol.store import (
-    CELLS_TOPIC,
-    INDEX_BITS,
-    SITES_TOPIC,
-    UNDELIVERED_TOPIC,
-    Scope,
-    get_bucket_depth,
-)
-from cellmesh.protocol.values import (
-    MAX_TEMPERATURE_C,
-    MIN_TEMPERATURE_C,
-    RING_SIZE,
-    MessageId,
-    pack_telemetry,
-)
-from cellmesh.protocol.wire import frames
-from cellmesh.protocol.wire.frame_codec import ENTRY_HASH_BITS, MAX_FIELD_BITS, FrameBody
-from cellmesh.protocol.wire.reed_solomon import LOCATOR_MODULUS, get_value_modulus
+from cellmesh.protocol.core import records
+from cellmesh.protocol.core.gaps import MissingMessages
+from cellmesh.protocol.core.recipients import FIRST_CHANNEL_CODE, FIRST_HASHED_CODE, FIRST_NAME_CODE
+from cellmesh.protocol.core.records import POSITION, ROW_KINDS, TELEMETRY, Cell, Message, Receipt
+from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, build_row
+from cellmesh.protocol.provisioning import KEY_SIZE_BYTES, MAX_NODE_COUNT, NodeKind
+from cellmesh.protocol.text import compress_text
+from cellmesh.protocol.values import MAX_TEMPERATURE_C, MIN_TEMPERATURE_C, RING_SIZE, pack_telemetry
+from cellmesh.protocol.wire import frames, repair_codec
+from cellmesh.protocol.wire.frame_codec import MAX_RECORD_SIZE_BYTES, FrameBody
 
-ENTRY_TYPES = get_args(Entry)
-UPDATE_TYPES = (*ENTRY_TYPES, frames.Fragment)
+RECORD_TYPES = get_args(records.Record)
+UPDATE_TYPES = (*RECORD_TYPES, frames.Fragment)
 # Derived from the unions, so that a new type without a generator fails the tests.
 ITEM_TYPES = (*UPDATE_TYPES, *(each for each in get_args(frames.Item) if each is not frames.Update))
-MAX_COUNTER = 1 << 30
+MAX_COUNTER = 1 << 29
 MAX_COORDINATE = 1 << 28  # Exceeds half of the equator on the finest grid.
 
 
@@ -68,19 +29,19 @@ def encode_items(network, origin, items):
 
 
 class ItemGenerator:
+    """`sessions` are the (owner, session id) that most messages and receipts have."""
+
     def __init__(self, rng, origin, sessions=()):
         self._rng = rng
         self._origin = origin
-        self._sessions = [Session(origin.sender, 1, origin.session_id), *sessions]
+        self._sessions = [origin[:2], *sessions]
 
     def draw_item(self, item_type):
         content = self.draw_content(item_type)
         if item_type not in UPDATE_TYPES:
             return content
         time_us = self._origin.time_us
-        created_us = time_us - self._draw_integer(time_us + 1)
-        has_lost_disk = item_type in (Message, frames.Fragment) and self._rng.random() < 0.5
-        return frames.Update(content, created_us, has_lost_disk)
+        return frames.Update(content, time_us - self._draw_integer(time_us + 1))
 
     def draw_content(self, item_type):
         name = re.sub("[A-Z]", lambda match: "_" + match[0].lower(), item_type.__name__)
@@ -103,159 +64,9 @@ class ItemGenerator:
     def _draw_text(self):
         return "".join(self._draw_tuple(lambda: self._rng.choice("ae T1~é🚒"), 0, 8))
 
-    def _draw_value(self, kind):
-        rng = self._rng
-        if kind == POSITION:
-            return tuple(self._draw_integer(MAX_COORDINATE) * rng.choice((1, -1)) for _ in "xy")
-        if kind == TELEMETRY:
-            temperature_c = rng.randint(MIN_TEMPERATURE_C, MAX_TEMPERATURE_C)
-            return pack_telemetry(self._draw_integer(100), temperature_c)
-        return self._draw_text()
-
-    def _draw_cell(self, kind):
-        subtick = self._rng.choice((0, self._draw_integer(SUBTICK_MASK)))
-        return Cell(self._draw_tick() << SUBTICK_BITS | subtick, self._draw_value(kind))
-
-    def _draw_optional_cell(self, kind):
-        return self._draw_cell(kind) if kind in ROW_KINDS and self._rng.randrange(4) else None
-
-    def _draw_text_sequences(self):
-        return tuple(self._draw_integer() for _ in TEXT_KINDS)
-
-    def _draw_recipient(self):
-        channel = FIRST_CHANNEL_CODE + self._draw_integer()
-        hashed_channel = FIRST_HASHED_CODE + self._rng.getrandbits(32)
-        return self._rng.choice((self._draw_address(), FIRST_CHANNEL_CODE, channel, hashed_channel))
-
-    def _draw_session(self):
-        rng = self._rng
-        if rng.randrange(3):
-            return rng.choice(self._sessions)
-        session_id = rng.getrandbits(SESSION_ID_BITS)
-        history_id = self._draw_integer((1 << SHORT_ID_BITS) - 1)
-        return Session(self._draw_address(), self._draw_integer(), session_id, history_id)
-
-    def _draw_cell_write(self):
-        session, kind = self._draw_session(), self._rng.choice(CELL_KINDS)
-        if kind in ROW_KINDS:
-            sequence, value = self._draw_cell(kind)
-            lineage = self._draw_tuple(
-                lambda: (self._draw_integer(), self._rng.getrandbits(SHORT_ID_BITS))
-            )
-            value, pause_s = self._rng.choice((value, None)), self._draw_integer()
-            offset_s = self._rng.choice((self._draw_integer(1 << 40), None))
-            return CellWrite(
-                session, kind, sequence, value, sequence, (), lineage, pause_s, offset_s
-            )
-        sequence, stamp = 1 + self._draw_integer(), self._draw_integer(1 << 40)
-        short_ids = self._draw_tuple(lambda: self._rng.getrandbits(SHORT_ID_BITS))
-        return CellWrite(session, kind, sequence, self._draw_text(), stamp, short_ids)
-
-    def _draw_session_end(self):
-        cells = (cell and tuple(cell) for cell in map(self._draw_optional_cell, ROW_KINDS))
-        return SessionEnd(self._draw_session(), *cells, self._draw_text_sequences())
-
-    def _draw_message(self):
-        session, number = self._draw_session(), 1 + self._draw_integer()
-        links = [Link(self._draw_recipient(), session.session_id, number)]
-        for _ in range(self._rng.randint(0, 3)):
-            session_id, link_number = self._draw_session().session_id, 1 + self._draw_integer()
-            if session_id != links[-1].session_id or link_number < links[-1].number:
-                links.append(Link(self._draw_recipient(), session_id, link_number))
-        body = self._rng.randbytes(self._draw_integer(205))
-        has_lost_disk = len(body) % 2 == 1
-        recipient = links.pop(0).recipient
-        confirmed = tuple(link for link in links if is_direct(link.recipient) and link.number % 2)
-        epochs = range(session.epoch - 1, 0, -1 - number % 3)[: len(body) % 3]
-        return Message(
-            session,
-            number,
-            recipient,
-            tuple(links),
-            body,
-            has_lost_disk,
-            confirmed,
-            are_links_held=number % 3 == 0,
-            are_links_complete=number % 4 == 0,
-            ancestors=tuple((epoch, epoch % (1 << SHORT_ID_BITS)) for epoch in epochs),
-            public_key=bytes(range(KEY_SIZE_BYTES)) * (number % 5 == 0),
-            lost_numbers=tuple((each.session_id, each.number) for each in links if has_lost_disk),
-        )
-
-    def _draw_lost_session(self):
-        return LostSession(self._draw_session())
-
-    def _draw_receipt(self):
-        session = self._draw_session()
-        return Receipt(MessageId(session.owner, session.session_id, 1 + self._draw_integer()))
-
-    def _draw_message_request(self):
-        session, first_number = self._draw_session(), 1 + self._draw_integer()
-        offsets = self._draw_tuple(lambda: self._draw_integer(RING_SIZE - 1), 1)
-        return MessageRequest(
-            self._draw_address(),
-            session.owner,
-            session.session_id,
-            tuple(sorted({first_number + offset for offset in offsets})),
-            self._draw_tick(),
-            self._rng.random() < 0.5,
-        )
-
-    def _draw_walk_in(self):
-        rng = self._rng
-        channels = self._draw_tuple(lambda: rng.choice(("#all", "#" + self._draw_text())))
-        kind, key = rng.choice(list(NodeKind)), rng.randbytes(KEY_SIZE_BYTES)
-        return WalkIn(Member(self._draw_address(), self._draw_text(), kind, channels, key))
-
-    def _draw_site(self):
-        return Site(self._draw_address(), self._draw_integer(), self._draw_value(POSITION))
-
-    def _draw_fragment(self):
-        rng, last_index = self._rng, self._draw_integer()
-        return frames.Fragment(
-            self._draw_integer((1 << ENTRY_HASH_BITS) - 1),
-            self._draw_integer(last_index),
-            last_index + 1,
-            rng.randbytes(self._draw_integer(100)),
-        )
-
-    def _draw_scope(self):
-        topic = self._rng.choice(
-            (CELLS_TOPIC, SITES_TOPIC, UNDELIVERED_TOPIC, self._draw_recipient())
-        )
-        depth = get_bucket_depth(topic) + self._draw_integer(INDEX_BITS - get_bucket_depth(topic))
-        return Scope(topic, depth, self._draw_integer((1 << depth) - 1))
-
-    def _draw_digest(self):
-        value = self._draw_integer((1 << FINGERPRINT_BITS) - 1)
-        return frames.Digest(self._draw_scope(), value, bool(self._rng.getrandbits(1)))
-
-    def _draw_acknowledgement(self):
-        entry = self.draw_content(self._rng.choice(ENTRY_TYPES))
-        return frames.Acknowledgement(entry.fingerprint, self._draw_integer())
-
     def _draw_reservation(self):
         origin = self._origin
         return frames.Reservation(self._draw_address() if origin.is_turn else origin.sender)
-
-    def _draw_inventory(self):
-        hashes = self._draw_tuple(lambda: self._rng.getrandbits(frames.INVENTORY_HASH_BITS), 0, 30)
-        return frames.Inventory(self._draw_scope(), hashes)
-
-    def _draw_row(self, address):
-        cells = [self._draw_optional_cell(kind) for kind in CELL_KINDS]
-        form = self._rng.choice(list(Form))
-        return build_row(address, form, self._draw_tick(), cells, self._draw_text_sequences())
-
-    def _draw_rows(self):
-        if not self._origin.is_turn:
-            sender = self._origin.sender
-            predecessors = range(max(0, sender - frames.PREDECESSOR_COUNT), sender)
-            addresses = [each for each in predecessors if self._rng.getrandbits(1)]
-            return frames.Rows(tuple(map(self._draw_row, [*addresses, sender])))
-        rows = tuple(map(self._draw_row, sorted(set(self._draw_tuple(self._draw_address, 1, 8)))))
-        has_check = any(row.form for row in rows)
-        return frames.Rows(rows, self._rng.getrandbits(SESSION_ID_BITS) * has_check)
 
     def _draw_liveness_set(self):
         first_address = self._draw_address()
@@ -265,26 +76,6 @@ class ItemGenerator:
         addresses = set(self._draw_tuple(lambda: span[self._draw_integer(count - 1)], 0, 8))
         exceptions = tuple((address, self._draw_integer(20)) for address in sorted(addresses))
         return frames.LivenessSet(step, span, exceptions)
-
-    def _draw_sketch(self):
-        rng, capacity, stride = self._rng, self._rng.randint(1, 5), 1 + self._draw_address()
-        widths = tuple(self._draw_integer(MAX_FIELD_BITS) for _ in range(frames.SKETCH_FIELD_COUNT))
-        return frames.Sketch(
-            stride,
-            rng.randrange(stride),
-            widths,
-            tuple(rng.randrange(LOCATOR_MODULUS) for _ in range(2 * capacity)),
-            tuple(rng.randrange(get_value_modulus(sum(widths))) for _ in range(capacity)),
-            rng.getrandbits(frames.CHECK_BITS),
-        )
-
-    def _draw_session_parity(self):
-        rng, stride = self._rng, 1 + self._draw_integer(20)
-        span = range(self._draw_address(), MAX_NODE_COUNT, stride)
-        addresses = set(self._draw_tuple(lambda: span[self._draw_integer(len(span) - 1)], 1, 8))
-        sums = self._draw_tuple(lambda: self._draw_integer(1 << 60), 1, 8)
-        check = rng.getrandbits(frames.CHECK_BITS)
-        return frames.SessionParity(stride, tuple(sorted(addresses)), sums, check)
 
     def _draw_route(self):
         return frames.Route(
@@ -303,11 +94,138 @@ class ItemGenerator:
         checks = self._draw_tuple(lambda: self._rng.getrandbits(frames.SENDER_CHECK_BITS), 0, 24)
         return frames.TurnUsage(claims, checks, bool(self._rng.getrandbits(1)))
 
-    def _draw_shutdown(self):
-        return frames.Shutdown()
-
     def _draw_congestion(self):
         return frames.Congestion()
 
-    def _draw_parity_request(self):
-        return frames.ParityRequest(self._draw_integer(), self._draw_integer())
+    def _draw_stamp(self):
+        """Return a recent, a future or a converted stamp."""
+        rng = self._rng
+        stamp = self._draw_tick() * TICK_MS + rng.choice((0, self._draw_integer(TICK_MS - 1)))
+        offsets = (0, self._draw_integer(1 << 36), -records.CONVERTED_STAMP_OFFSET)
+        return stamp + rng.choices(offsets, (8, 1, 1))[0]
+
+    def _draw_value(self, kind):
+        rng = self._rng
+        match kind:
+            case records.POSITION | records.SITE:
+                return tuple(self._draw_integer(MAX_COORDINATE) * rng.choice((1, -1)) for _ in "xy")
+            case records.TELEMETRY:
+                temperature_c = rng.randint(MIN_TEMPERATURE_C, MAX_TEMPERATURE_C)
+                return pack_telemetry(self._draw_integer(100), temperature_c)
+            case records.IDENTITY | records.STATUS:
+                return self._draw_text()
+            case records.END:
+                cells = (self._draw_optional_cell(0, each) for each in ROW_KINDS)
+                return *(cell and cell[2:] for cell in cells), self._draw_text_hash()
+            case records.MEMBER:
+                channels = self._draw_tuple(lambda: rng.choice(("#all", "#" + self._draw_text())))
+                key = rng.choice((rng.randbytes(KEY_SIZE_BYTES), bytes(KEY_SIZE_BYTES)))
+                return self._draw_text(), rng.choice(list(NodeKind)).value, channels, key
+            case records.FORK:
+                return self._draw_session()[1]
+            case records.LOSS:
+                return None
+        raise NotImplementedError(f"{kind=} has no generator")
+
+    def _draw_text_hash(self):
+        return self._draw_integer((1 << records.TEXT_HASH_BITS) - 1)
+
+    def _draw_optional_cell(self, owner, kind):
+        cell = Cell(owner, kind, self._draw_stamp(), self._draw_value(kind))
+        return cell if self._rng.randrange(4) else None
+
+    def _draw_cell(self):
+        kind = self._rng.randrange(records.KIND_COUNT)
+        return Cell(self._draw_address(), kind, self._draw_stamp(), self._draw_value(kind))
+
+    def _draw_recipient(self):
+        channels = (FIRST_CHANNEL_CODE, FIRST_CHANNEL_CODE + self._draw_integer())
+        hashed_code = self._rng.choice((FIRST_HASHED_CODE, FIRST_NAME_CODE))
+        return self._rng.choice(
+            (self._draw_address(), *channels, hashed_code + self._rng.getrandbits(32))
+        )
+
+    def _draw_session(self):
+        if self._rng.randrange(3):
+            return self._rng.choice(self._sessions)
+        return self._draw_address(), self._draw_integer((1 << records.SESSION_ID_BITS) - 1)
+
+    def _draw_message(self):
+        rng, (owner, session_id), number = self._rng, self._draw_session(), 1 + self._draw_integer()
+        links = self._draw_tuple(
+            lambda: (self._draw_session()[1], 1 + self._draw_integer()), 0, records.MAX_LINK_COUNT
+        )
+        bodies = (None, rng.randbytes(self._draw_integer(205)), compress_text(self._draw_text()))
+        return Message(
+            owner,
+            session_id,
+            number,
+            self._draw_stamp(),
+            self._draw_integer((1 << records.CHAIN_ID_BITS) - 1),
+            self._draw_recipient(),
+            self._draw_integer(number - 1),
+            tuple(link for link in links if link[0] != session_id or link[1] < number),
+            rng.choice(bodies),
+        )
+
+    def _draw_receipt(self):
+        number, recipient = 1 + self._draw_integer(), self._draw_recipient()
+        last_number = number + self._draw_integer()
+        return Receipt(*self._draw_session(), number, self._draw_stamp(), last_number, recipient)
+
+    def _draw_missing_messages(self):
+        (sender, session_id), first_number = self._draw_session(), 1 + self._draw_integer()
+        offsets = self._draw_tuple(lambda: self._draw_integer(RING_SIZE - 1), 1, 6)
+        numbers = tuple(sorted({first_number + offset for offset in offsets}))
+        return MissingMessages(sender, numbers, self._rng.choice((None, session_id)))
+
+    def _draw_fragment(self):
+        size_bytes = 1 + self._draw_integer(MAX_RECORD_SIZE_BYTES - 1)
+        offset = self._draw_integer(size_bytes - 1)
+        data = self._rng.randbytes(self._draw_integer(min(100, size_bytes - offset)))
+        return frames.Fragment(self._draw_fingerprint(), size_bytes, offset, data)
+
+    def _draw_fingerprint(self):
+        return self._draw_integer((1 << frames.FINGERPRINT_BITS) - 1)
+
+    def _draw_acknowledgement(self):
+        return frames.Acknowledgement(self._draw_fingerprint(), self._draw_integer())
+
+    def _draw_range(self, max_count):
+        """Return a topic, and at least two descending bounds."""
+        topics = (self._rng.randint(frames.ROWS_TOPIC, frames.ALL_TOPIC), self._draw_recipient())
+        limit = repair_codec.get_key_limit(topic := self._rng.choice(topics), self._origin)
+        bounds = set()
+        while len(bounds) < 2:
+            bounds = set(self._draw_tuple(lambda: limit - self._draw_integer(limit), 2, max_count))
+        return topic, tuple(sorted(bounds, reverse=True))
+
+    def _draw_summary(self):
+        topic, bounds = self._draw_range(8)
+        count = len(bounds) - 1
+        if count == 1 and topic >= 0:
+            count += self._draw_integer(repair_codec.MAX_RANGE_COUNT - 1)
+        hashes = tuple(self._rng.getrandbits(frames.SUMMARY_HASH_BITS) for _ in range(count))
+        return frames.Summary(topic, bounds, hashes)
+
+    def _draw_filter(self):
+        (topic, (end, start)), unit_bits = self._draw_range(2), repair_codec.FILTER_SIZE_UNIT_BITS
+        size_bits = unit_bits * self._draw_integer(repair_codec.MAX_FILTER_SIZE_BITS // unit_bits)
+        return frames.Filter(topic, start, end, size_bits, self._rng.getrandbits(size_bits))
+
+    def _draw_row(self, address):
+        cells = tuple(self._draw_optional_cell(address, kind) for kind in (POSITION, TELEMETRY))
+        created_us = tuple(self._rng.choice((-1, 1 << 60)) for _ in cells)
+        form = self._rng.choice(list(Form))
+        return build_row(
+            address, form, self._draw_tick(), cells, created_us, self._draw_text_hash()
+        )
+
+    def _draw_rows(self):
+        if not self._origin.is_turn:
+            sender = self._origin.sender
+            predecessors = range(max(0, sender - frames.PREDECESSOR_COUNT), sender)
+            addresses = [each for each in predecessors if self._rng.getrandbits(1)]
+            return frames.Rows(tuple(map(self._draw_row, [*addresses, sender])))
+        rows = tuple(map(self._draw_row, sorted(set(self._draw_tuple(self._draw_address, 1, 8)))))
+        return frames.Rows(rows)
