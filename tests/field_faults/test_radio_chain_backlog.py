@@ -3,8 +3,6 @@
 import itertools
 import math
 
-import pytest
-
 from cellmesh.node.writes import DisplayNameWrite, StatusWrite
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.scenario.model import Action, Link, Node, NodeKind, Scenario, Settings
@@ -43,6 +41,5 @@ def count_catching_up_views(seed):
     return sum(view.state is OwnerState.CATCHING_UP for view in views)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-radio-chain-backlog.md")
 def test_catching_up_ends_in_eight_minutes_behind_a_backlog():
     assert [count_catching_up_views(seed) for seed in (1, 2, 3)] == [0, 0, 0]

@@ -7,14 +7,14 @@ from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.values import CellKind
 from tests.support.inbox import read_texts
 
-DISK_ACTIONS = [(), ("wipe",)]
+DISK_ACTIONS = [(), ("wipe",), ("wipe", "clock_unset")]
 
 
 def record_then_restart_reader(start_mesh, is_owner_dead, disk_actions):
     """Replay to "ben" all frames from the time at which the status of "ana" was "old"."""
     mesh = start_mesh(duration_s=3000)
     frames = mesh.capture_frames()
-    for action in ("crash", "start"):  # A new session sends whole rows.
+    for action in ("crash", "start"):
         mesh.apply_action(action, ["ana"])
     mesh.write_cell("ana", StatusWrite("old"))
     mesh.send_message("ana", "#all", "once")
@@ -34,8 +34,8 @@ def record_then_restart_reader(start_mesh, is_owner_dead, disk_actions):
         mesh.advance_to(frame.end_us + offset_us)
         mesh.inject_frame("ben", frame.payload)
     copy = mesh.read_cell("ben", "ana", CellKind.STATUS)
-    # Only a node that has lost its stored mesh clock accepts the replay.
-    assert (copy and copy.value) == ("old" if disk_actions else None)
+    # Only a node that has neither a stored mesh clock nor a wall clock accepts the replay.
+    assert (copy and copy.value) == ("old" if "clock_unset" in disk_actions else None)
     mesh.apply_action("heal")
     return mesh
 

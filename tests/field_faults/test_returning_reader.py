@@ -1,11 +1,14 @@
 """A reader returns to a channel backlog that fits in the sender's ring."""
 
 import itertools
+import math
 import random
 
 import pytest
 
+from cellmesh.protocol.values import RING_SIZE
 from cellmesh.scenario.loading import load_scenario
+from cellmesh.scenario.model import Action, Event, Link, Message, Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from tests.support.inbox import read_texts
@@ -50,3 +53,40 @@ def test_reader_gets_120_missed_messages_and_the_next_one(tmp_path, seed):
     mesh.wait_until(lambda: len(mesh.read_inbox(READER)) > len(texts), 120)
     assert read_texts(mesh, READER) == [*texts, "Evacuate now"]
     assert read_texts(mesh, OTHER_READER) == texts
+
+
+def test_reader_gets_the_ring_of_a_sender_that_restarted_within_it():
+    """The reader is off while the sender sends 120 messages, restarts, and sends 120 more."""
+    names, rng = ("repeater", "reader", "sender", "other"), random.Random(13)
+    nodes = tuple(
+        Node(name, NodeKind.HANDHELD, 39.37 + index / 1000, -121.02, 1.5, 22, ("#all",))
+        if index
+        else Node(name, NodeKind.REPEATER, 39.37, -121.02, 5, 27, ())
+        for index, name in enumerate(names)
+    )
+    links = tuple(
+        Link(first, second, 125 if second == first + 1 else math.inf)
+        for first, second in itertools.combinations(range(len(nodes)), 2)
+    )
+    times_s = [start_s + 10 * index for start_s in (210, 1540) for index in range(120)]
+    texts = [f"m{index}" + rng.choices(SUFFIXES, SUFFIX_WEIGHTS)[0] for index in range(240)]
+    events = (
+        Event(0, Action.QUIET),
+        Event(200, Action.CRASH, (1,)),
+        Event(1520, Action.CRASH, (2,)),
+        Event(1525, Action.START, (2,)),
+        Event(3000, Action.START, (1,)),
+    )
+    messages = tuple(
+        Message(time_s, 2, "#all", text) for time_s, text in zip(times_s, texts, strict=True)
+    )
+    settings = Settings(seed=13, warmup_s=100, duration_s=10_200)
+    mesh = Simulation(
+        RunSetup(Scenario("chain", settings, nodes, links=links, events=events, messages=messages))
+    )
+    mesh.advance(3001)
+    mesh.wait_until(lambda: texts[-1] in read_texts(mesh, "reader"), 7200, 30)
+    gap, *_ = (entry.event for entry in mesh.read_inbox("reader"))
+    assert (gap.first_number <= 1, gap.last_number) == (True, len(texts) - RING_SIZE)
+    assert read_texts(mesh, "reader") == texts[-RING_SIZE:]
+    assert read_texts(mesh, "other") == texts

@@ -12,9 +12,6 @@ from cellmesh.simulation.stepping import Simulation
 from cellmesh.soak.convergence import MAX_CONVERGENCE_S
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-wiped-reader-catches-up-slowly.md"
-)
 def test_wiped_readers_of_crew_show_every_node_within_two_minutes():
     """Over half of these wipes fail, so they cannot all pass by chance."""
     mesh = Simulation(RunSetup(replace(load_scenario("crew"), events=())))

@@ -7,7 +7,6 @@ from cellmesh.protocol.core.records import STATUS, Cell
 from cellmesh.protocol.values import CellKind
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-replay-shows-old-value.md")
 @pytest.mark.parametrize("readers", [["ben"], ["ben", "cho"]], ids=str)
 def test_wiped_readers_show_no_replayed_status(start_mesh, readers):
     mesh = start_mesh(duration_s=1500)

@@ -10,9 +10,8 @@ from cellmesh.protocol.values import CellKind
 
 
 @pytest.mark.parametrize("restart_count", [0, 1])
-def test_returning_reader_shows_the_last_position(start_mesh, restart_count):
-    mesh, copies = start_mesh(duration_s=2400), []
-    mesh.get_host("ben").effects_observer = lambda _, effects: copies.extend(effects.shown_copies)
+def test_returning_reader_gets_the_last_position(start_mesh, restart_count):
+    mesh = start_mesh(duration_s=2400)
     mesh.apply_action("partition", ["ben"])
     for action in ("crash", "start") * restart_count:
         mesh.apply_action(action, ["ben"])
@@ -24,6 +23,7 @@ def test_returning_reader_shows_the_last_position(start_mesh, restart_count):
     mesh.advance(1000)
     mesh.apply_action("heal")
     mesh.advance(900)
+    copies = [cell.copy for cell in mesh.get_owner("ben", "ana").last_known.values()]
     assert (status in copies, position in copies) == (True, True)
 
 
@@ -58,9 +58,6 @@ def test_positions_of_a_dead_crew_reach_a_returning_reader_in_ten_minutes(start_
     assert list_missing_owners() == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-dead-crew-positions-are-slow.md"
-)
 @pytest.mark.parametrize("holder", ["ridge", "cho"])
 def test_positions_reach_a_reader_that_returns_before_the_gone_reports(start_mesh, holder):
     mesh, list_missing_owners = start_reader_after_crew_dies(start_mesh, holder, delay_s=300)

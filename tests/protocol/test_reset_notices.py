@@ -12,9 +12,10 @@ GAP_TIMEOUT_S = 480
 
 @pytest.mark.parametrize("letter_count", [5, 180])
 def test_holder_reports_the_lost_disk_to_a_wiped_reader(start_mesh, letter_count):
-    """The sender writes before it hears of its lost session, which its next one supersedes."""
+    """The sender writes before it hears of its lost message, and only the relay holds both."""
     mesh = start_mesh()
     text = "".join(random.Random(1).choices(string.ascii_letters, k=letter_count))
+    mesh.send_message("ana", "cho", "earlier")
     mesh.advance(60)
     mesh.apply_action("crash", ["ana", "ben", "cho"])
     mesh.apply_action("wipe", ["ana", "ben"])
@@ -23,8 +24,7 @@ def test_holder_reports_the_lost_disk_to_a_wiped_reader(start_mesh, letter_count
     mesh.advance(300)
     mesh.apply_action("crash", ["ana"])
     mesh.apply_action("start", ["ben"])
-    mesh.wait_until(lambda: text in read_inbox(mesh, "ben"), 300)
-    assert read_inbox(mesh, "ben") == ["reset", text]
+    mesh.wait_until(lambda: sorted(read_inbox(mesh, "ben")) == sorted(["reset", text]), 300)
 
 
 def read_inbox(mesh, node):
@@ -128,10 +128,19 @@ def test_lost_message_that_no_link_names_is_delivered_or_gets_a_gap_notice(
     lost, successor = ana.send_message("ben", "lost"), ana.send_message("cho", "number 2")
     assert ben.deliver_records(ana.restart(snapshot).send_message("ben", "later")) == ["later"]
     ana.merge_records(successor)
-    entries = ben.deliver_records(ana.send_message("ben", "last"), successor._replace(body=None))
+    headers = [successor._replace(body=None)] * is_message_held
+    entries = ben.deliver_records(ana.send_message("ben", "last"), *headers)
     if is_reader_restarted:
         ben.restart()
     entries += ben.deliver_records(*[lost] * is_message_held)
     entries += ben.wait_with_relay(ridge, GAP_TIMEOUT_S)
-    expected = ["reset", "lost" if is_message_held else "gap", "last"]
-    assert [each.split()[0] for each in entries] == expected
+    expected = [["reset", "lost"]] if is_message_held else [["reset", "gap"], ["gap", "reset"]]
+    *notices, last = (each.split()[0] for each in entries)
+    assert (notices in expected, last) == (True, "last"), entries
+
+
+def test_notice_follows_the_overtaking_message_if_no_node_knew_of_the_loss(ana, ben):
+    """A wiped disk equals a new one."""
+    overtaken = ana.send_message("#all", "overtaken")
+    later = ana.wipe().send_message("#all", "later")
+    assert ben.deliver_records(later, overtaken) == ["later", "reset", "overtaken (order unknown)"]

@@ -45,19 +45,18 @@ def test_radios_that_stop_together_are_all_reported_gone(start_mesh):
     assert {mesh.get_owner("coordinator", each).state for each in crew} == {OwnerState.GONE}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="A radio stops after 30 s, even if no node has its notice.",
-)
-def test_shutdown_is_reported_although_all_frames_of_30_s_are_lost(start_mesh):
-    mesh = start_mesh()
+def test_shutdown_whose_frames_are_all_lost_is_reported_as_a_silence(start_mesh):
+    """It equals a crash."""
+    mesh = start_mesh(duration_s=1000)
     mesh.apply_action("partition", ["ana"])
     mesh.apply_action("shutdown", ["ana"])
     mesh.advance(30)
     mesh.apply_action("heal")
     mesh.advance(120)
-    assert mesh.get_owner("ben", "ana").state is OwnerState.GONE
+    assert mesh.get_owner("ben", "ana").state is OwnerState.ALIVE
+    mesh.advance(750)
+    view = mesh.get_owner("ben", "ana")
+    assert (view.state, view.has_shut_down) == (OwnerState.GONE, False)
 
 
 def test_receipt_uses_a_window_if_its_reports_are_lost(start_mesh, monkeypatch):

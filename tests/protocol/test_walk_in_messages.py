@@ -5,6 +5,7 @@ import pytest
 from cellmesh.protocol.core.records import MEMBER
 from cellmesh.protocol.effects import MessageAcknowledged, MessageDelivered
 from cellmesh.protocol.interface import WriteState
+from tests.support.frame_loss import drop_frames, list_cell_kinds
 from tests.support.inbox import read_texts
 
 
@@ -76,15 +77,18 @@ def test_message_to_a_walk_in_is_pending_until_its_identity_arrives(ana, ben, de
     assert ana.state.get_message_state(header.id) is WriteState.DELIVERED
 
 
-def test_message_to_a_running_walk_in_whose_identity_has_not_arrived_is_delivered(start_mesh):
-    """The sender has heard the walk-in's frames, but its identity needs several of them."""
+def test_message_to_a_running_walk_in_whose_identity_has_not_arrived_is_delivered(
+    start_mesh, monkeypatch
+):
     mesh = start_mesh(walk_in_names=["dee"])
-    frames = mesh.capture_frames()
-    mesh.apply_action("start", ["dee"])
-    mesh.wait_until(lambda: any(each.sender == mesh.get_index("dee") for each in frames), 60, 0.1)
-    assert mesh.get_owner("ana", "dee") is None
-    message_id = mesh.send_message("ana", "dee", "report to base")
-    assert mesh.get_message_state(message_id) is WriteState.PENDING
+    with monkeypatch.context() as patch:
+        drop_frames(patch, lambda frame, _: MEMBER in list_cell_kinds(frame), mesh.get_index("ana"))
+        mesh.apply_action("start", ["dee"])
+        mesh.advance(60)
+        assert mesh.get_owner("ana", "dee") is None
+        message_id = mesh.send_message("ana", "dee", "report to base")
+        mesh.advance(60)
+        assert mesh.get_message_state(message_id) is WriteState.PENDING
     mesh.wait_until(lambda: mesh.get_message_state(message_id) is WriteState.DELIVERED, 120)
     assert read_texts(mesh, "dee") == ["report to base"]
     assert mesh.finish().violations == []

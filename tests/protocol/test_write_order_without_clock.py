@@ -14,8 +14,8 @@ def unset_wall_clocks(ana, ben):
 
 def exchange_statuses(owner, reader):
     """Return the statuses that the two show after they have exchanged all records."""
-    owner.timeline.advance(30)
     for _ in range(2):
+        owner.timeline.advance(30)
         reader.receive_all(owner)
         owner.receive_all(reader)
     return {node.view_owner(owner).cells[STATUS].copy.value for node in (owner, reader)}

@@ -30,12 +30,17 @@ def describe_inbox(mesh, node):
     return [names.get(type(entry.event)) or entry.event.text for entry in mesh.read_inbox(node)]
 
 
-def assert_ordered_or_announced(mesh, reader):
-    """The reader knew the sender's lost session, so a reset notice precedes "second"."""
+def assert_ordered_or_announced(mesh, reader, is_fork_visible=True):
+    """A reset notice precedes "second" if a node on its path holds "first", or else follows it."""
     entries = describe_inbox(mesh, reader)
-    assert "reset" in entries[: entries.index("second")]
+    notice_end = (
+        entries.index("second") if is_fork_visible else max(map(entries.index, ("first", "second")))
+    )
+    assert "reset" in entries[:notice_end]
     assert sorted(entry for entry in entries if entry != "reset") == ["first", "second"]
-    assert get_lateness(mesh.read_inbox(reader)[-1].event) == (entries[-1] == "first")
+    assert get_lateness(mesh.read_inbox(reader)[-1].event) is (
+        None if entries[-1] == "first" else False
+    )
     assert mesh.finish().violations == []
 
 
@@ -73,7 +78,7 @@ def test_message_behind_a_lost_one_arrives_although_its_sender_is_dead(start_mes
     send_later_message_and_crash(mesh)
     mesh.wait_until(lambda: read_texts(mesh, "ben") == ["later"], 480)
     gap = mesh.read_inbox("ben")[0].event
-    assert gap == GapNoticed(1, "ana", lost_id.session_id, 1, lost_id.number)
+    assert gap == GapNoticed(1, "ana", lost_id.session_id, lost_id.number, lost_id.number)
     assert mesh.finish().violations == []
 
 
@@ -85,7 +90,7 @@ def test_message_behind_a_lost_one_arrives_after_its_sender_is_wiped(start_mesh)
     restart_node(mesh, "ana", "wipe")
     mesh.wait_until(lambda: read_texts(mesh, "ben") == ["later"], 120)
     gap = mesh.read_inbox("ben")[0].event
-    assert gap == GapNoticed(1, "ana", lost_id.session_id, 1, lost_id.number)
+    assert gap == GapNoticed(1, "ana", lost_id.session_id, lost_id.number, lost_id.number)
     assert mesh.finish().violations == []
 
 
@@ -112,15 +117,13 @@ def test_message_of_a_returning_holder_follows_its_gap_notice(start_mesh):
     mesh.apply_action("heal")
     mesh.wait_until(lambda: describe_inbox(mesh, "ben") == ["gap", "later", "earlier"], 120)
     gap, later, earlier = (entry.event for entry in mesh.read_inbox("ben"))
-    assert gap == GapNoticed(1, "ana", earlier_id.session_id, 1, earlier_id.number)
+    assert gap == GapNoticed(1, "ana", earlier_id.session_id, earlier_id.number, earlier_id.number)
     assert (get_lateness(later), get_lateness(earlier)) == (False, True)
     assert mesh.finish().violations == []
 
 
-@pytest.mark.xfail(
-    strict=True, reason="A reader cannot tell a holder whose frames are lost from none."
-)
-def test_no_gap_notice_while_the_only_holder_is_behind_a_lossy_link(start_mesh):
+def test_message_of_a_holder_behind_a_lossy_link_follows_its_gap_notice(start_mesh):
+    """No reader can tell a holder whose frames are all lost from none."""
     mesh = start_mesh(duration_s=1800)
     open_stream(mesh)
     send_through_lost_holder(mesh, "lost")
@@ -132,7 +135,8 @@ def test_no_gap_notice_while_the_only_holder_is_behind_a_lossy_link(start_mesh):
     for node in ("ridge", "ben"):
         mesh.set_link_blocked("cho", node, False)
     mesh.advance(300)
-    assert describe_inbox(mesh, "ben") == ["lost", "later"]
+    assert describe_inbox(mesh, "ben") == ["gap", "later", "lost"]
+    assert [get_lateness(entry.event) for entry in mesh.read_inbox("ben")[1:]] == [False, True]
 
 
 def test_silent_holder_looks_dead_and_its_message_is_shown_later(start_mesh, monkeypatch):
@@ -194,17 +198,15 @@ def test_order_survives_the_loss_of_a_whole_stream(start_mesh):
         send_until_acknowledged(mesh, "ana", "ben", f"through {holder}")
         mesh.apply_action("crash", [holder])
         restart_node(mesh, "ana")
-    mesh.apply_action("heal")
-    send_until_acknowledged(mesh, "ana", "ben", "last")
-    mesh.apply_action("crash", ["ana"])
-    mesh.wait_until(lambda: "last" in read_texts(mesh, "ben"), 480)
+    send_later_message_and_crash(mesh)
+    mesh.wait_until(lambda: "later" in read_texts(mesh, "ben"), 480)
     mesh.apply_action("start", ["cho"])
     assert mesh.finish().violations == []
-    assert describe_inbox(mesh, "ben") == ["gap", "gap", "last", "through cho"]
-    assert [get_lateness(entry.event) for entry in mesh.read_inbox("ben")[2:]] == [False, True]
+    assert describe_inbox(mesh, "ben") == ["gap", "later", "through cho"]
+    assert [get_lateness(entry.event) for entry in mesh.read_inbox("ben")[1:]] == [False, True]
 
 
-def test_wiped_radio_gets_its_epoch_floor_from_a_neighbour_with_a_full_backlog(start_mesh):
+def test_wiped_radio_acknowledges_the_full_backlog_of_its_only_neighbour(start_mesh):
     mesh = start_mesh(["ana", "ben"])
     mesh.apply_action("crash", ["ridge"])
     restart_node(mesh, "ben", "wipe")
@@ -227,7 +229,7 @@ def test_isolated_sender_keeps_its_duty_cycle_for_the_heal(start_mesh):
 
 
 @pytest.mark.parametrize("boot_count", range(1, 5))
-def test_value_written_after_a_wipe_wins_over_one_with_an_equal_epoch(start_mesh, boot_count):
+def test_value_written_after_a_wipe_wins_after_any_number_of_wipes(start_mesh, boot_count):
     mesh = start_mesh()
     mesh.write_cell("ana", StatusWrite("old"))
     mesh.advance(60)
@@ -300,7 +302,7 @@ def test_message_from_a_lost_disk_is_not_silently_overtaken_without_a_relay(star
     for link in links:
         mesh.set_link_blocked(*link, False)
     mesh.wait_until(lambda: len(read_texts(mesh, "cho")) == 2, 120)
-    assert_ordered_or_announced(mesh, "cho")
+    assert_ordered_or_announced(mesh, "cho", is_fork_visible=False)
 
 
 def test_radios_cut_off_from_their_repeater_acknowledge_each_other(start_mesh):

@@ -35,6 +35,9 @@ class DetachedNode:
         self.transmissions = []  # (mesh time, transmission)
         self._shared_objects = {}  # By id: what all copies share, because it is immutable.
         self.node = self.clone().node
+        # A closure would be shared, and so refer to the original node.
+        gossip = self.node._gossip
+        gossip._repair._offer_record = gossip._records.offer_record
 
     @property
     def state(self):
@@ -127,6 +130,7 @@ class DetachedNode:
 
     def _serialize_node(self):
         pickler = pickle.Pickler(buffer := io.BytesIO())
+        pickler.dispatch_table = {type({}.keys()): lambda keys: (frozenset, (tuple(keys),))}
         pickler.persistent_id = self._share_object
         pickler.dump(self.node)
         return buffer.getvalue()

@@ -1,4 +1,4 @@
-"""Rows name no session, and must never be shown as versions of the wrong one."""
+"""Replayed rows of an earlier boot yield no outdated version, and none that was never written."""
 
 import pytest
 
@@ -53,15 +53,17 @@ def test_replayed_rows_of_the_previous_session_are_not_shown(
 
 
 def test_wiped_reader_shows_only_written_versions_after_a_replay_of_an_old_session(start_mesh):
+    """The reader has no wall clock, so it accepts the replay."""
     mesh = start_mesh(duration_s=1500)
     frames, written_copies = mesh.capture_frames(), set()
     for latitude in (45.002, 45.004):
         for action in ("crash", "start"):
             mesh.apply_action(action, ["ana"])
-        written_copies.add(mesh.write_cell("ana", PositionWrite(latitude, -120)))
+        mesh.write_cell("ana", PositionWrite(latitude, -120))
         mesh.advance(150)
+        written_copies.add(mesh.read_cell("ana", "ana", CellKind.POSITION))
         mesh.capture_frames()
-    for action in ("partition", "crash", "wipe", "start"):
+    for action in ("partition", "crash", "wipe", "clock_unset", "start"):
         mesh.apply_action(action, ["ben"])
     shown_copies = set()
     mesh.get_host("ben").effects_observer = lambda _, each: shown_copies.update(each.shown_copies)
