@@ -6,7 +6,6 @@ import pytest
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.core.records import POSITION, Cell
 from cellmesh.protocol.core.rows import TICK_MS, Form, Row
-from cellmesh.protocol.sync.liveness import Liveness
 from cellmesh.protocol.sync.row_selection import RowSelector
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 
@@ -21,7 +20,7 @@ def list_sets(relay, liveness):
 
 def create_liveness(relay):
     relay.state.note_alive(range(10, 640, 2), 300 * SECOND_US, NOW_US)
-    return Liveness(relay.context, relay.state)
+    return relay.create_liveness(NOW_US)
 
 
 def test_sets_of_a_cold_start_cover_every_heard_owner_and_then_stop(ridge):

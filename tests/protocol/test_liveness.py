@@ -7,7 +7,6 @@ import pytest
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.core.records import TELEMETRY
 from cellmesh.protocol.core.rows import Form
-from cellmesh.protocol.sync.liveness import Liveness
 from cellmesh.protocol.sync.reporter import MAX_UNECHOED_COUNT, Reporter
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 from cellmesh.scenario.editing import truncate_scenario
@@ -25,7 +24,7 @@ def list_turns(relay, fresh_owners, turn_count, message_bits=0):
     for owner in OWNERS:
         age_s = 120 if owner in fresh_owners else rng.randrange(660, 840)
         state.note_alive([owner], NOW_US - age_s * SECOND_US, NOW_US)
-    liveness = Liveness(relay.context, relay.state)
+    liveness = relay.create_liveness(NOW_US)
     bodies = [relay.create_body(now_us=NOW_US) for _ in range(turn_count)]
     for body in bodies:
         liveness.add_set(body, NOW_US, message_bits)
@@ -35,7 +34,7 @@ def list_turns(relay, fresh_owners, turn_count, message_bits=0):
 @pytest.mark.parametrize("fresh_share", [0.5, 0.8, 0.95])
 def test_three_minutes_of_turns_renew_every_fresh_owner(ridge, ben, fresh_share):
     fresh_owners = set(random.Random(2).sample(OWNERS, round(fresh_share * len(OWNERS))))
-    liveness = Liveness(ben.context, ben.state)
+    liveness = ben.create_liveness(NOW_US)
     for body in list_turns(ridge, fresh_owners, 60):
         for item in body.items:
             liveness.merge_set(item, NOW_US)
@@ -68,7 +67,7 @@ def test_full_report_is_retried_if_only_its_fix_is_ever_echoed(ana, echo_form):
 
 def test_evidence_from_a_set_without_ages_is_forwarded_in_the_next_minute(ridge, ben, cho):
     fresh_owners, later_us = set(OWNERS[::2]), NOW_US + 60 * SECOND_US
-    forwarder, reader = (Liveness(each.context, each.state) for each in (ben, cho))
+    forwarder, reader = (each.create_liveness(NOW_US) for each in (ben, cho))
     ben.state.note_alive(OWNERS, NOW_US - 720 * SECOND_US, NOW_US)
     for body in list_turns(ridge, fresh_owners, 60):
         for item in body.items:
@@ -89,12 +88,12 @@ def test_sets_renew_a_weak_reader_while_another_partition_ages(ridge, ben):
     for owner in OWNERS:
         age_s = 120 if owner in fresh_owners else rng.randrange(480, 600)
         state.note_alive([owner], NOW_US - age_s * SECOND_US, NOW_US)
-    liveness = Liveness(ridge.context, ridge.state)
+    liveness = ridge.create_liveness(NOW_US)
     liveness.relay_count, mesh_us = 20, ridge.mesh_us + NOW_US
     liveness.risks.note_turn(
         [LivenessSet(mesh_us // LIVENESS_STEP_US - 1, range(640), ())], 20, mesh_us
     )
-    reader = Liveness(ben.context, ben.state)
+    reader = ben.create_liveness(NOW_US)
     for _ in range(400):
         body = ridge.create_body(now_us=NOW_US)
         liveness.add_set(body, NOW_US)

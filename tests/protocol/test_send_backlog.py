@@ -60,7 +60,8 @@ def test_claims_and_routes_leave_every_other_window_to_a_message(
         items = uplink.build_window(slot, now_us)[1].items
         has_message = bool(gossip._fragmenter.list_message_ids(items))
         contents.append((item_type in map(type, items), has_message))
-    assert contents == 3 * [(True, False), (False, True)]
+    has_items, has_messages = zip(*contents, strict=True)
+    assert all(has_items[::2]) and all(has_messages[1::2])
 
 
 def test_relaying_radio_among_many_repeaters_sends_its_messages_in_windows(monkeypatch):

@@ -13,8 +13,10 @@ from cellmesh.protocol.core.records import ROW_KINDS, STATUS, Receipt
 from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.interface import BootContext
 from cellmesh.protocol.sync.framing import Framer
+from cellmesh.protocol.sync.liveness import Liveness
 from cellmesh.protocol.wire.bodies import MessageBodies
 from cellmesh.protocol.wire.envelope import Header, seal_frame
+from cellmesh.protocol.wire.frames import LIVENESS_STEP_US
 from tests.support.inbox_events import describe_events
 
 START_WALL_CLOCK_S = 1_800_000_005  # A mesh clock that starts from it starts at a whole minute.
@@ -205,6 +207,13 @@ class ProtocolStack:
                 for missing in self.state.list_missing_messages(sender, False):
                     self.state.note_lacked_elsewhere(missing, self.now_us)
         return self.take_inbox_entries()
+
+    def create_liveness(self, now_us):
+        """Return the liveness sets of a node that has relayed from its boot until `now_us`."""
+        liveness = Liveness(self.context, self.state)
+        for time_us in range(0, now_us, LIVENESS_STEP_US):
+            liveness.compute_gains(time_us)
+        return liveness
 
     def create_body(self, kind=SlotKind.TURN, now_us=0):
         slot = self.grid.find_next_slot(now_us + self.state.clock.offset_us)
