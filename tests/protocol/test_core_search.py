@@ -11,6 +11,7 @@ import pytest
 from cellmesh.protocol.core.records import Message
 from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.effects import (
+    CellAcknowledged,
     GapNoticed,
     HistoryReset,
     MessageAcknowledged,
@@ -23,6 +24,7 @@ from tests.support.protocol_stack import RESTART_DURATION_S, ProtocolStack, Time
 
 KINDS = (CellKind.POSITION, CellKind.STATUS)
 RECIPIENTS = {"#all": {"ben", "cho"}, "#crew": {"ben"}, "ben": {"ben"}, "cho": {"cho"}}
+GONE_TIMEOUT_US = 900_000_000
 DELAYS_S = (0, 0, 0.3, 1, 7, 31, 31, 200, 1000)
 WALL_CLOCK_ERRORS_S = (0, 0, None, -3600, 3600, 365 * 86400)
 
@@ -40,6 +42,8 @@ class History:
         self.writes = {}  # By value: (index, true time).
         self.sends = {}  # By id: (index, recipient).
         self.shown_indexes = {}  # By reader and kind.
+        self.held_indexes = {}
+        self.copied_values = set()
         self.inboxes = {name: [] for name in self.nodes}  # Of the present disks.
         self.snapshots = {}
         self.delivered_ids = set()  # To any disk.
@@ -56,7 +60,7 @@ class History:
         self.check_nodes()
 
     def write_cell(self, _):
-        if not self.owner.state.is_ended:
+        for _ in range(0 if self.owner.state.is_ended else self.rng.choice((1, 1, 3))):
             index = len(self.writes)
             if self.rng.random() < 0.5:
                 value = self.owner.write_position(45 + index / 100).value
@@ -101,7 +105,7 @@ class History:
 
     def restart_node(self, name, records=None):
         node = self.nodes[name]
-        self.timeline.advance(RESTART_DURATION_S)
+        self.timeline.advance(RESTART_DURATION_S * (records is not None))
         self.check_nodes()
         if not self.has_lost_disks:
             node.wall_clock_error_s = self.rng.choice(WALL_CLOCK_ERRORS_S)
@@ -134,20 +138,28 @@ class History:
         self.lost_disk_names.add(name)
 
     def check_nodes(self):
-        for name, node in self.nodes.items():
+        for name, node in reversed(self.nodes.items()):  # The owner's events depend on the others'.
             for event in node.take_events():
                 self.check_event(name, event)
             shown_copies, node.shown_copies = node.shown_copies, []
             view = node.view_owner(self.owner)
             for copy in shown_copies + [each.copy for each in view.cells.values()]:
                 self.check_shown_copy(name, copy)
+            silence_us = node.now_us if view.last_heard_age_us is None else view.last_heard_age_us
+            assert view.state is OwnerState.GONE or min(silence_us, node.now_us) < GONE_TIMEOUT_US
             for kind, cell in (view.cells | view.last_known).items():
                 written_us = self.writes[cell.copy.value][1]
                 age_us = cell.value_age_us
                 assert age_us is None or age_us >= self.timeline.now_us - written_us, (name, kind)
             for kind in KINDS:
-                is_listed = kind in view.cells or kind in view.last_known
-                assert is_listed == (node.get_cell(self.owner, kind) is not None), (name, kind)
+                cell = (view.cells | view.last_known).get(kind)
+                assert (cell is None) == (node.get_cell(self.owner, kind) is None), (name, kind)
+                index = self.writes[cell.copy.value][0] if cell else -1
+                if not {"ana", name} & self.lost_disk_names:
+                    assert index >= self.held_indexes.get((name, kind), -1), (name, kind)
+                self.held_indexes[name, kind] = index
+                if cell and name != "ana":
+                    self.copied_values.add(cell.copy.value)
 
     def check_shown_copy(self, name, copy):
         """A version may go back only if both its owner and the reader have lost it."""
@@ -158,6 +170,8 @@ class History:
     def check_event(self, name, event):
         if isinstance(event, MessageAcknowledged):
             assert event.message_id in self.copied_ids
+        elif isinstance(event, CellAcknowledged):
+            assert event.copy.value in self.copied_values
         elif isinstance(event, ReceiptReceived):
             assert event.message_id in self.delivered_ids
         elif isinstance(event, HistoryReset):
