@@ -5,6 +5,7 @@ import string
 
 import pytest
 
+from cellmesh.protocol.values import RING_SIZE
 from tests.support.inbox_events import describe_events
 
 GAP_TIMEOUT_S = 480
@@ -144,3 +145,34 @@ def test_notice_follows_the_overtaking_message_if_no_node_knew_of_the_loss(ana, 
     overtaken = ana.send_message("#all", "overtaken")
     later = ana.wipe().send_message("#all", "later")
     assert ben.deliver_records(later, overtaken) == ["later", "reset", "overtaken (order unknown)"]
+
+
+def test_overtaken_message_is_marked_although_a_gap_notice_releases_it(ana, ben, ridge):
+    first, _, overtaken = (ana.send_message("#all", text) for text in "abc")
+    assert ben.deliver_records(first, overtaken) == ["a"]
+    assert ben.deliver_records(ana.wipe().send_message("#all", "d"), age_s=1) == ["reset", "d"]
+    assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S)[-1] in ("c (late)", "c (order unknown)")
+
+
+def test_message_that_a_restored_sender_stamps_again_still_follows_its_gap_notice(ana, ben, ridge):
+    ana.boot(is_clock_set=False)
+    missed, shown = (ana.send_message("ben", text) for text in "ab")
+    snapshot = ana.take_snapshot()
+    ana.state.note_clock(None, ana.now_us)
+    ben.merge_records(ana.state.store.get_record(shown.key))
+    assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S)[-1] == "b"
+    ana.restart(snapshot)
+    assert ben.deliver_records(ana.state.store.get_record(missed.key)) == ["a (late)"]
+
+
+def test_reader_does_not_wait_for_a_recovered_message_that_has_left_the_ring(ana, ben, ridge):
+    recovered = ana.send_message("#all", "recovered")
+    ana.wipe().send_acknowledged_message("#all", "before the recovery")
+    ana.merge_records(recovered)
+    ana.timeline.advance(60)
+    for _ in range(RING_SIZE - 1):
+        ana.send_acknowledged_message("#all", "later")
+    assert ana.state.store.get_record(recovered.key) is None
+    ben.receive_all(ana)
+    entries = ben.wait_with_relay(ridge, 3600, [ana])
+    assert sum(each.startswith("later") for each in entries) == RING_SIZE - 1
