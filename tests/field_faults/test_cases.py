@@ -127,6 +127,7 @@ def test_slow_modem_delivers_everything_and_reports_no_live_node_gone(start_case
     raises=AssertionError,
     reason="The cold start takes over 15 minutes at this bit rate.",
 )
+@pytest.mark.slow
 def test_slow_modem_leaves_no_copy_stuck(tmp_path):
     """About one run in three fails, so a single seed could pass by chance."""
     scenario = load_scenario(CASES_DIRECTORY / "slow_modem")

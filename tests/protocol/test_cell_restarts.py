@@ -106,7 +106,8 @@ def test_adopted_status_is_not_dated_to_its_adoption(start_mesh):
     mesh.advance(400)
     mesh.apply_action("partition", ["ana", "ben"])
     restart_node(mesh, "ana", "restore")
-    mesh.wait_until(lambda: shows_status("all fine"), 180)
+    mesh.wait_until(lambda: mesh.get_owner("ben", "ana").last_heard_age_us < 60 * SECOND_US, 180)
+    assert shows_status("all fine")
     mesh.apply_action("heal")
     mesh.wait_until(lambda: shows_status("need help"), 180)
     age_us = mesh.get_owner("ben", "ana").cells[CellKind.STATUS].value_age_us

@@ -72,20 +72,24 @@ def test_reader_that_returns_after_the_timeout_gets_the_last_status(start_mesh):
     assert mesh.finish().violations == []
 
 
-def test_reader_that_boots_after_the_stop_has_the_last_status_only_as_last_known(start_mesh):
-    """The reader cannot exclude that its disk was restored, and that it showed a later one."""
-    mesh = start_mesh()
-    values = record_shown_values(mesh, "ben")
+def boot_reader_after_stop(mesh):
     mesh.apply_action("crash", ["ben"])
     stop_after_status(mesh)
     mesh.advance(60)
     mesh.apply_action("start", ["ben"])
     mesh.advance(400)
-    view = mesh.get_owner("ben", "ana")
-    assert (view.last_known[CellKind.STATUS].copy.value, LAST_STATUS in values) == (
-        LAST_STATUS,
-        False,
-    )
+    return mesh.get_owner("ben", "ana")
+
+
+def test_reader_that_boots_after_the_stop_has_the_last_status_only_as_last_known(start_mesh):
+    """The reader cannot exclude that its disk was restored, and that it showed a later one."""
+    values = record_shown_values(mesh := start_mesh(), "ben")
+    assert boot_reader_after_stop(mesh).last_known[CellKind.STATUS].copy.value == LAST_STATUS
+    assert LAST_STATUS not in values
+
+
+def test_reader_that_boots_after_the_stop_reports_the_owner_as_gone(start_mesh):
+    view = boot_reader_after_stop(start_mesh())
     assert (view.state, view.cells) == (OwnerState.GONE, {})
 
 
