@@ -107,7 +107,7 @@ class Read(Struct, tag=True):
 
 
 class InboxEntry(Struct, tag=True):
-    """Each connection reads the whole inbox, from cursor 1."""
+    """Each connection reads the whole inbox, from its first entry."""
 
     node: str
     connection: int

@@ -1,5 +1,7 @@
 # After a copy, `--after` alone is refused for every later cursor (fixed for `chmod`)
 
+**Fixed** by [cursors that no disk reuses](inbox-identity.md#cursors-that-no-disk-reuses), which replaced the side files below.
+
 **Found by:** an independent tester (a model), of the fixes.
 
 **Symptom:** After a copy of the data directory, or a recursive `chmod` or `chown`, `inbox --after N`

@@ -1,5 +1,7 @@
 # `inbox --after` skips entries of a replaced inbox (in part impossible)
 
+**Fixed** by [cursors that no disk reuses](inbox-identity.md#cursors-that-no-disk-reuses), which replaced the side files below.
+
 - **Found by:** independent tester (a model), clients.
 - **Symptom:** Once a wiped inbox has grown past a script's cursor, `inbox --after` and `watch
   --after` skip the entries below it in silence.

@@ -30,7 +30,7 @@ record changes if one of these shows another owner:
 
 **Test:** `tests/live/test_backup.py`, each test with `refused` or `another_mesh` in its name.
 
-**Impossible:** A database without any of these is accepted. Nothing in it depends on a key or on the
-`mesh_id`, so the same address of two meshes of one scenario can store the same bytes, and no check can
-tell them apart. Refusing every unproven backup would refuse a node's own, which must
-open. `test_earlier_backup_without_any_key_is_refused_by_another_mesh` is an expected failure.
+**A database without any of these** was first accepted, as undecidable: it depends on no key, and refusing every unproven backup would
+refuse a node's own. That overlooked its random `inbox_id`. The watermark now keeps the id that the node had at its upgrade, and an
+unproven database with another id is refused. It could be the node's own from before a wipe, so the error says how to accept it.
+A `dd29bf4` mesh has no watermark until its first boot under a later release, and takes the databases that it has then as its own.

@@ -14,8 +14,32 @@ an old copy, so the evidence must come from outside it.
 | A watermark file beside the database | Existing clients are right after any restore of one node's database. Blind if the whole data directory is restored, since the file goes back too. **Built.** |
 | The client names its last entry (`after_received_at`) | Exact after any restore, and a client that read only the common prefix rereads nothing. Needs a change in the client. **Built**, and documented first. |
 
-The watermark is synced when a client is about to see a new cursor, not at delivery, so a node without
-clients pays nothing while it runs.
+The watermark and the file times grew into four kinds of side file: the watermark, copy markers, `lost-watermarks`
+and lists of host runs. They still skipped entries after a filesystem rollback, and after any copy they refused every later cursor.
+
+## Cursors that no disk reuses
+
+The mistake was to detect the restore. A boot after a rollback has the same disk as a boot after a power loss, so **cursors without gaps
+must repeat**. Gaplessness was given up, and the side files were deleted.
+
+| Option | Result |
+|---|---|
+| The time as the cursor, resuming at the next higher one | Never refuses. But a share that moves to a machine with a slower clock issues lower cursors, and clients skip them. Rejected. |
+| A random boot number in the high bits | Does not increase across boots, or exhausts 53 bits. A machine snapshot that includes memory repeats it. Rejected. |
+| No gaps while one launcher can vouch for the disk | A client that relies on that would work until the first resume. Rejected. |
+| The time in microseconds, looked up by equality | The clock only makes cursors unique. An unknown cursor proves that its entry is lost, and is refused. **Built.** |
+
+With the clock behind the inbox, "the last cursor plus 1" would repeat exactly. The step is then random, up to 2^26, so
+a lost cursor matches a new one, or the value before it, with a probability of about 2^-24.
+
+Three uses of the old numbering are kept. A small `after_cursor` is a count of entries, which is also what stored cursors of earlier releases are.
+`cursor - 1` still reads from that entry. The field `ordinal` has no gaps, and the audit checks it as it checked cursors.
+The commands do not count past the entries of the earlier release: such a number may be a stored cursor of a lost disk, and a repeated entry
+does less harm than a skipped one.
+
+**Cost.** After a restore with `cp`, `inbox_id` no longer changes. A stale cursor is refused all the same, and `boot_ids` lacks every
+boot after the copy, but the loss of an idempotency key within the boot of the copy shows only if the node has written a cell since.
+See [backups](backup-and-restore.md).
 
 ## The reset notice is a `gap`
 

@@ -59,11 +59,13 @@ def check_sent_messages(index: RecordIndex) -> Iterator[Finding]:
 
 
 def check_inbox_durability(index: RecordIndex) -> Iterator[Finding]:
-    """Cursors count from 1, and each boot's inbox extends every earlier listing of that disk."""
+    """Ordinals count from 1, cursors increase, and a boot's inbox extends its disk's listings."""
     for node, connects in index.connects.items():
         for connect in connects:
             entries = index.inboxes[node, connect.connection]
-            if [entry.item.cursor for entry in entries] != list(range(1, len(entries) + 1)):
+            ordinals = [entry.item.ordinal for entry in entries]
+            cursors = [entry.item.cursor for entry in entries]
+            if ordinals != list(range(1, len(entries) + 1)) or cursors != sorted(set(cursors)):
                 yield Finding("inbox_cursor_skipped", connect.start_s, node, "in this boot")
         old: list[InboxEntry] = []  # The longest listing: a connection may end during its replay.
         for earlier, later in itertools.pairwise(connects):
@@ -72,7 +74,7 @@ def check_inbox_durability(index: RecordIndex) -> Iterator[Finding]:
                 continue
             old = max(index.inboxes[node, earlier.connection], old, key=len)
             new = index.inboxes[node, later.connection]
-            if later.inbox_cursor < len(old) or any(
+            if later.inbox_cursor < (old[-1].item.cursor if old else 0) or any(
                 first.item != second.item for first, second in zip(old, new, strict=False)
             ):
                 detail = f"the {len(old)} entries of an earlier boot are not a prefix"

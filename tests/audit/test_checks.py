@@ -108,16 +108,17 @@ class RecordBuilder:
     def deliver_message(self, time_s, send, **fields):
         message_id = send.result.message_id
         item = InboxMessage(0, time_s, message_id, "owner", 0, send.recipient, send.text)
-        self.add_inbox_item(replace(item, **{"cursor": len(self.inbox) + 1, **fields}))
+        self.add_inbox_item(item, **fields)
 
     def deliver_gap(self, time_s, first_number, last_number):
-        cursor = len(self.inbox) + 1
-        self.add_inbox_item(InboxGap(cursor, time_s, "owner", 0, 0xA, first_number, last_number))
+        self.add_inbox_item(InboxGap(0, time_s, "owner", 0, 0xA, first_number, last_number))
 
     def deliver_reset(self, time_s):
-        self.add_inbox_item(InboxGap(len(self.inbox) + 1, time_s, "owner", 0, 0xB, 1, 0, True))
+        self.add_inbox_item(InboxGap(0, time_s, "owner", 0, 0xB, 1, 0, True))
 
-    def add_inbox_item(self, item):
+    def add_inbox_item(self, item, **fields):
+        ordinal = len(self.inbox) + 1
+        item = replace(item, **{"cursor": ordinal, "ordinal": ordinal, **fields})
         self.inbox.append(item)
         connection = self.connections["reader"]
         self.events.append(record.InboxEntry("reader", connection, item.received_at, item))
@@ -507,13 +508,19 @@ def test_refusal_is_allowed_only_for_an_unknown_walk_in(
     [
         ("reader", {"text": "altered"}, "message_not_sent"),
         ("reader", {"sender": "other"}, "message_not_sent"),
-        ("reader", {"cursor": 2}, "inbox_cursor_skipped"),
+        ("reader", {"ordinal": 2}, "inbox_cursor_skipped"),
         ("other", {}, "message_misdelivered"),
     ],
 )
 def test_doctored_inbox_entry_is_reported(builder, recipient, fields, expected):
     builder.deliver_message(701, builder.send_message(700, recipient=recipient), **fields)
     assert builder.get_kinds() - {"not_converged"} == {expected}
+
+
+def test_cursor_that_does_not_increase_is_reported(builder):
+    for time_s in (700, 702):
+        builder.deliver_message(time_s + 1, builder.send_message(time_s), cursor=5)
+    assert "inbox_cursor_skipped" in builder.get_kinds()
 
 
 @pytest.mark.parametrize(("send_count", "expected"), [(128, {"gap_within_ring"}), (129, set())])

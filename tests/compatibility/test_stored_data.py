@@ -6,6 +6,7 @@ so that its undelivered messages are still undelivered.
 
 import itertools
 import json
+import shutil
 import tarfile
 from pathlib import Path
 
@@ -20,8 +21,9 @@ from tests.support.gateways import read_page_radios, run_gateway
 from tests.support.live_mesh import REPEATER, TIMEOUT_S, LiveMesh, wait_until
 
 ARCHIVE_PATHS = sorted((Path(__file__).parent / "fixtures").glob("*.tar.xz"))
-# An extracted archive is a copy, which gets a new `inbox_id` where its markers show that.
-RELEASES_WITH_COPY_MARKERS = {"beee6b0", "9b6f197", "f06650b"}
+RELEASE_PATHS = [
+    ARCHIVE_PATHS[0].with_name(f"{name}.tar.xz") for name in ("dd29bf4", "5bce3e4", "f06650b")
+]
 CELL_NAMES = ("display_name", "position", "telemetry", "status")
 # How the fields that a fixture's version did not have must read.
 ADDED_MESSAGE_FIELDS = {
@@ -96,15 +98,14 @@ def assert_new_entries(mesh, stored_states, reader, sender, expected):
         assert read_new_entries(node, stored_states[reader], sender) == expected, reader
 
 
-def test_inboxes_sent_messages_and_own_cells_are_unchanged(request, resumed_mesh, stored_states):
-    is_copy_noticed = request.node.callspec.id in RELEASES_WITH_COPY_MARKERS
+def test_inboxes_sent_messages_and_own_cells_are_unchanged(resumed_mesh, stored_states):
     for name in list_radios(stored_states):
         stored = stored_states[name]
         with resumed_mesh.connect(name) as node:
-            assert (node.get_info().inbox_id != stored["inbox_id"]) == is_copy_noticed
+            assert node.get_info().inbox_id == stored["inbox_id"]
             inbox = convert_to_json(node.read_inbox())[: len(stored["inbox"])]
             for item, expected in zip(inbox, stored["inbox"], strict=True):
-                assert item == ADDED_MESSAGE_FIELDS | expected
+                assert item == ADDED_MESSAGE_FIELDS | {"ordinal": expected["cursor"]} | expected
             sent_messages = convert_to_json(node.list_sent_messages())
             assert read_cell_values(node, name) == get_cell_values(stored["view"])
             assert (
@@ -115,6 +116,27 @@ def test_inboxes_sent_messages_and_own_cells_are_unchanged(request, resumed_mesh
         for message, expected in zip(sent_messages, stored["sent_messages"], strict=True):
             assert states.index(message["state"]) >= states.index(expected["state"])
             assert message | {"state": expected["state"]} == ADDED_SENT_MESSAGE_FIELDS | expected
+
+
+@pytest.mark.parametrize(
+    "release_directory", RELEASE_PATHS, indirect=True, ids=lambda p: p.name[:7]
+)
+def test_backup_of_a_release_restores_to_a_new_directory(release_directory, stored_states):
+    directory, path = release_directory / "mesh", release_directory / "backup"
+    for command in ("backup", "restore"):
+        result = CliRunner().invoke(main, [command, str(path), "--data-directory", str(directory)])
+        assert result.exit_code == 0, result.output
+        if command == "backup":
+            shutil.rmtree(directory)
+    with LiveMesh(release_directory, directory / "scenario") as mesh:
+        for name in list_radios(stored_states):
+            stored = stored_states[name]
+            with mesh.connect(name) as node:
+                assert read_cell_values(node, name) == get_cell_values(stored["view"])
+                texts = [item.text for item in node.read_inbox()[: len(stored["inbox"])]]
+                assert texts == [item["text"] for item in stored["inbox"]]
+        expected = list_undelivered_messages(stored_states, "ben", "ana")
+        assert_new_entries(mesh, stored_states, "ben", "ana", expected)
 
 
 def test_every_reader_shows_the_stored_cells(resumed_mesh, stored_states):

@@ -1,4 +1,4 @@
-"""The backup and restore procedures of docs/live-mesh.md."""
+"""Directories that are copied and replaced by other programs than `cellmesh restore`."""
 
 import contextlib
 import shutil
@@ -189,19 +189,33 @@ def test_walk_in_or_direct_message_alone_identifies_another_mesh(
     assert_partial_backup_refused(tmp_path, release, omitted_prefixes)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-foreign-backup.md"
-)
 def test_earlier_backup_without_any_key_is_refused_by_another_mesh(tmp_path):
     assert_partial_backup_refused(tmp_path, "dd29bf4", MESSAGE_PREFIXES + WALK_IN_PREFIXES)
+
+
+def test_own_earlier_backup_without_any_key_boots_after_the_upgrade(tmp_path):
+    directory = extract_release(tmp_path, "dd29bf4") / "1"
+    remove_records(directory, MESSAGE_PREFIXES + WALK_IN_PREFIXES)
+    copy_directory(directory, tmp_path / "backup")
+    with LiveMesh(tmp_path, tmp_path / "mesh" / "scenario") as mesh:
+        expected_texts = list_sent_texts(mesh)
+        send_text(mesh, "after the upgrade")
+        mesh.run_drill("kill", "ana")
+        shutil.rmtree(directory)
+        copy_directory(tmp_path / "backup", directory)
+        mesh.run_drill("start", "ana")
+        assert list_sent_texts(mesh) == expected_texts != []
+
+
+def remove_records(directory, prefixes):
+    with contextlib.closing(SqliteStore(directory)) as store:
+        store.write([StoreRecord(key, None) for key in store.open() if key.startswith(prefixes)])
+        store.sync()
 
 
 def assert_partial_backup_refused(tmp_path, release, omitted_prefixes):
     extract_release(tmp_path, "5bce3e4" if release == "dd29bf4" else "dd29bf4")
     backup_directory = extract_release(tmp_path / "other", release) / "1"
-    with contextlib.closing(SqliteStore(backup_directory)) as store:
-        keys = [key for key in store.open() if key.startswith(omitted_prefixes)]
-        store.write([StoreRecord(key, None) for key in keys])
-        store.sync()
+    remove_records(backup_directory, omitted_prefixes)
     with LiveMesh(tmp_path, tmp_path / "mesh" / "scenario") as mesh:
         assert_backup_refused(mesh, backup_directory, "is from another mesh")

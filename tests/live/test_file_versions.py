@@ -1,5 +1,6 @@
 """The inbox watermark and the wall clock's lead: released formats open, later ones are refused."""
 
+import contextlib
 import json
 import time
 
@@ -11,6 +12,8 @@ from cellmesh.live.clock import MeshClock
 from cellmesh.live.node_store import NodeStore
 from cellmesh.live.pending_items import PENDING_ITEMS_NAME, PendingItems
 from cellmesh.live.wall_clock import LEAD_NAME, WallClock
+from cellmesh.protocol.effects import StoreRecord
+from cellmesh.storage.sqlite import SqliteStore
 from cellmesh.storage.store import StoreError
 
 LATER_CONTENTS = '{"format_version": 9}'
@@ -33,11 +36,18 @@ def launch_wall_clock(directory):
     return wall_clock.origin_s - time.time()
 
 
+def read_upgraded_inbox_id(directory):
+    with contextlib.closing(SqliteStore(directory / "0")) as store:
+        store.open()
+        store.write([StoreRecord("client-api/settings", b'{"inbox_id": "earlier"}')])
+        store.sync()
+    return read_inbox_id(directory / "0")
+
+
 def test_watermark_without_version_keeps_the_inbox_id(tmp_path):
-    inbox_id = read_inbox_id(tmp_path / "0")
-    fields = {"inbox_id": inbox_id, "cursor": 0, "received_at": None}
+    fields = {"inbox_id": "earlier", "cursor": 0, "received_at": None}
     (tmp_path / "0.inbox-watermark").write_text(json.dumps(fields))
-    assert read_inbox_id(tmp_path / "0") == inbox_id
+    assert read_upgraded_inbox_id(tmp_path) == "earlier"
 
 
 def test_lead_of_format_1_is_kept_and_upgraded(tmp_path):
@@ -53,7 +63,7 @@ def test_lead_of_format_1_is_kept_and_upgraded(tmp_path):
 @pytest.mark.parametrize(
     ("file_name", "open_file", "error_type"),
     [
-        ("0.inbox-watermark", lambda directory: read_inbox_id(directory / "0"), StoreError),
+        ("0.inbox-watermark", read_upgraded_inbox_id, StoreError),
         ("0.cell-mirror", lambda directory: read_inbox_id(directory / "0"), StoreError),
         (LEAD_NAME, launch_wall_clock, InputError),
         (

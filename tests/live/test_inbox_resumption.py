@@ -33,13 +33,13 @@ def test_restore_is_detected_and_restart_is_not(live_mesh, tmp_path, relative_pa
     live_mesh.start()
     restored_id, newest_item = deliver_message(live_mesh, "after the restore")
     assert newest_item.cursor >= lost_item.cursor
-    if relative_path != ".":
-        assert restored_id != first_id
     live_mesh.restart()
     with live_mesh.connect("ben") as ben:
         assert ben.get_info().inbox_id == restored_id
         assert newest_item in ben.read_inbox(first_item.cursor, first_item.received_at)
-        with pytest.raises(RequestRefusedError, match="read again from 0"):
-            ben.read_inbox(lost_item.cursor, lost_item.received_at)
-        with pytest.raises(RequestRefusedError, match="read again from 0"):
-            ben.subscribe(["inbox"], lost_item.cursor, lost_item.received_at)
+        assert newest_item in ben.read_inbox(first_item.cursor)
+        for received_at in (lost_item.received_at, None):
+            with pytest.raises(RequestRefusedError, match="read again from 0"):
+                ben.read_inbox(lost_item.cursor, received_at)
+            with pytest.raises(RequestRefusedError, match="read again from 0"):
+                ben.subscribe(["inbox"], lost_item.cursor, received_at)

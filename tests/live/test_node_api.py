@@ -121,7 +121,7 @@ def test_direct_message_is_followed_to_delivery(ana, ben):
         ("send_message", ("benn", "hello"), "unknown node 'benn'"),
         ("send_message", ("#nobody", "hello"), "#nobody"),
         ("get_sent_message", ("nonsense",), "nonsense"),
-        ("read_inbox", (10**6,), "exceeds newest_cursor"),
+        ("read_inbox", (10**6,), "has no entry at after_cursor"),
         ("read_inbox", (-1,), "after_cursor"),
     ],
 )

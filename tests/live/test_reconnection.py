@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 
 import cellmesh
-from cellmesh.client import NodeClient
+from cellmesh.client import NodeClient, RequestRefusedError
 from cellmesh.client.directory import DataDirectory
 from cellmesh.live import remote_agent, supervisor
 from cellmesh.live.clock import MeshClock
@@ -235,32 +235,23 @@ def test_host_with_other_code_of_the_same_version_is_refused(create_mesh, tmp_pa
             assert "the launcher runs cellmesh" in process.stderr.read()
 
 
-def test_cursor_alone_is_refused_only_after_a_change_of_host(create_mesh, tmp_path):
+def test_cursor_alone_is_refused_only_on_a_host_that_lacks_its_entry(create_mesh, tmp_path):
+    cursors = []  # With the name of the directory that issued each.
     with create_mesh() as mesh:
-        for name, expected_cursor in (
-            ("share", None),
-            ("share", None),
-            ("replacement", 0),
-            ("share", 0),
-        ):
+        for index, name in enumerate(("share", "share", "replacement", "share")):
             with start_host(mesh, tmp_path / name):
                 wait_for_state(mesh, "running")
-                with NodeClient(tmp_path / name, "ana", TIMEOUT_S) as ana:
-                    assert ana.get_info().restored_cursor == expected_cursor
+                with (
+                    mesh.connect("ben") as ben,
+                    NodeClient(tmp_path / name, "ana", TIMEOUT_S) as ana,
+                ):
+                    message = ben.send_message("ana", f"text {index}")
+                    ben.wait_for_message(message.message_id, "delivered", TIMEOUT_S)
+                    for cursor_name, cursor in cursors:
+                        if cursor_name == name:
+                            assert message.text in [item.text for item in ana.read_inbox(cursor)]
+                        else:
+                            with pytest.raises(RequestRefusedError, match="read again from 0"):
+                                ana.read_inbox(cursor)
+                    cursors.append((name, ana.get_info().inbox_cursor))
             wait_for_state(mesh, "unreachable")
-
-
-@pytest.mark.parametrize(("name", "expected_cursor"), [("share", None), ("replacement", 0)])
-def test_change_of_host_is_detected_without_the_run_ids_that_earlier_releases_lack(
-    create_mesh, tmp_path, name, expected_cursor
-):
-    with create_mesh() as mesh:
-        with start_host(mesh, tmp_path / "share"):
-            wait_for_state(mesh, "running")
-        wait_for_state(mesh, "unreachable")
-        for directory in (mesh.data_directory, tmp_path / "share"):
-            (directory / "host-runs-1.json").unlink()
-        with start_host(mesh, tmp_path / name):
-            wait_for_state(mesh, "running")
-            with NodeClient(tmp_path / name, "ana", TIMEOUT_S) as ana:
-                assert ana.get_info().restored_cursor == expected_cursor

@@ -196,7 +196,7 @@ def deliver_text(mesh, sender, text):
 
 
 def replace_inbox(mesh):
-    """Return the only entry of ben's first inbox, after a wiped one has reused its cursor."""
+    """Return the only entry of ben's first inbox, after a wiped one has reused its ordinal."""
     deliver_text(mesh, "ana", "first disk")
     with mesh.connect("ben") as ben:
         (entry,) = ben.read_inbox()
@@ -226,78 +226,85 @@ def run_after_cursor(mesh, command, cursor):
     return CliRunner().invoke(main, [command, *target, "--after", str(cursor)])
 
 
+def read_newest_cursor(mesh):
+    with mesh.connect("ben") as ben:
+        return ben.read_inbox()[-1].cursor
+
+
+def assert_cursor_refused(mesh, cursor):
+    for command in ("inbox", "watch"):
+        result = run_after_cursor(mesh, command, cursor)
+        assert (result.exit_code, "read again from 0" in result.output) == (2, True)
+
+
 def test_cursor_alone_skips_nothing_in_a_replaced_inbox(live_mesh):
-    replace_inbox(live_mesh)
+    entry = replace_inbox(live_mesh)
     for _ in range(2):
-        for command in ("inbox", "watch"):
-            result = run_after_cursor(live_mesh, command, 1)
-            assert (result.exit_code, "read again from 0" in result.output) == (2, True)
-            assert "up to max_reused_cursor=1 needs --after-received-at" in result.output
+        assert_cursor_refused(live_mesh, entry.cursor)
         restart_node(live_mesh, "ben")
     deliver_text(live_mesh, "cho", "beyond the first disk")
-    assert [run_after_cursor(live_mesh, "inbox", cursor).exit_code for cursor in (0, 2)] == [0, 0]
+    for cursor in (0, read_newest_cursor(live_mesh)):
+        assert run_after_cursor(live_mesh, "inbox", cursor).exit_code == 0
 
 
 def test_cursor_alone_skips_nothing_after_a_restore_of_the_data_directory(live_mesh, tmp_path):
     create_backup(live_mesh, tmp_path / "backup")
     deliver_text(live_mesh, "ana", "before the restore")
-    run_after_cursor(live_mesh, "inbox", 0)
+    cursor = read_newest_cursor(live_mesh)
     restore_backup(live_mesh, tmp_path / "backup")
     deliver_text(live_mesh, "cho", "after the restore")
     resumed = run_after_cursor(live_mesh, "inbox", 1)
     assert resumed.exit_code == 2 or "after the restore" in resumed.output
+    assert_cursor_refused(live_mesh, cursor)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-cursor-alone-skips-entries.md"
-)
 def test_cursor_alone_skips_nothing_after_a_rollback_that_copies_no_file(live_mesh, tmp_path):
     live_mesh.stop()
     live_mesh.data_directory.rename(tmp_path / "snapshot")
     shutil.copytree(tmp_path / "snapshot", live_mesh.data_directory)
     live_mesh.start()
     deliver_text(live_mesh, "ana", "before the rollback")
-    run_after_cursor(live_mesh, "inbox", 0)
+    cursor = read_newest_cursor(live_mesh)
     restore_backup(live_mesh, tmp_path / "snapshot")
     deliver_text(live_mesh, "cho", "after the rollback")
     resumed = run_after_cursor(live_mesh, "inbox", 1)
     assert resumed.exit_code == 2 or "after the rollback" in resumed.output
+    assert_cursor_refused(live_mesh, cursor)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-copy-refuses-later-cursors.md"
-)
 def test_cursor_alone_is_accepted_for_an_entry_from_after_a_copy(live_mesh, tmp_path):
     create_backup(live_mesh, tmp_path / "copy")
     restore_backup(live_mesh, tmp_path / "copy")
     deliver_text(live_mesh, "ana", "after the copy")
     assert [run_after_cursor(live_mesh, "inbox", cursor).exit_code for cursor in (0, 1)] == [0, 0]
+    cursor = read_newest_cursor(live_mesh)
+    deliver_text(live_mesh, "ana", "unread")
+    (line,) = run_after_cursor(live_mesh, "inbox", cursor).output.splitlines()
+    assert line.endswith("unread")
 
 
-def test_restore_that_loses_an_idempotency_key_changes_the_inbox_id(live_mesh, tmp_path):
+def test_restore_that_loses_an_idempotency_key_loses_its_boot_id(live_mesh, tmp_path):
     create_backup(live_mesh, tmp_path / "backup")
     with live_mesh.connect("ana") as ana:
-        inbox_id = ana.get_info().inbox_id
+        boot_id = ana.get_info().boot_ids[-1]
         ana.send_message("ben", "pull back", idempotency_key="order 1")
     restore_backup(live_mesh, tmp_path / "backup")
     with live_mesh.connect("ana") as ana:
-        assert ana.list_sent_messages() or ana.get_info().inbox_id != inbox_id
+        assert ana.list_sent_messages() or boot_id not in ana.get_info().boot_ids
 
 
-@pytest.mark.parametrize("lost_key", ["order 2", None])
-def test_restore_of_one_node_changes_the_inbox_id_if_it_loses_a_key(live_mesh, tmp_path, lost_key):
+def test_restore_of_one_node_that_loses_a_key_loses_its_boot_id(live_mesh, tmp_path):
     with live_mesh.connect("ana") as ana:
-        inbox_id = ana.get_info().inbox_id
         ana.send_message("ben", "advance", idempotency_key="order 1")
     with (
         restore_node_afterwards(live_mesh, "ana", tmp_path / "backup"),
         live_mesh.connect("ana") as ana,
     ):
-        assert ana.get_info().inbox_id == inbox_id
-        ana.send_message("ben", "pull back", idempotency_key=lost_key)
+        boot_id = ana.get_info().boot_ids[-1]
+        ana.send_message("ben", "pull back", idempotency_key="order 2")
     with live_mesh.connect("ana") as ana:
         assert len(ana.list_sent_messages()) == 1
-        assert (ana.get_info().inbox_id != inbox_id) == bool(lost_key)
+        assert boot_id not in ana.get_info().boot_ids
 
 
 def test_received_at_that_is_not_finite_does_not_bypass_the_cursor_checks(live_mesh):

@@ -13,7 +13,7 @@ from cellmesh.cli import client_text
 from cellmesh.cli.live_options import data_directory_option, json_option, node_option, print_json
 from cellmesh.cli.terminal import escape_text, format_table
 from cellmesh.client import MeshClient, NodeClient, UnavailableError
-from cellmesh.client.model import CellWrite, Change, Topic
+from cellmesh.client.model import MIN_UNIQUE_CURSOR, CellWrite, Change, Topic
 from cellmesh.errors import InputError
 
 FAILED_WAIT_EXIT_STATUS = 1
@@ -46,7 +46,7 @@ received_at_option = click.option(
     "--after-received-at",
     metavar="TIME",
     type=float,
-    help="That entry's received_at, from --json. Fail if a replaced disk has reused its cursor.",
+    help="That entry's received_at, from --json. It verifies a cursor of an earlier release.",
 )
 
 
@@ -80,15 +80,16 @@ def open_writer(data_directory: Path, node_name: str, check_command: str) -> Ite
             )
 
 
-def validate_cursor(client: NodeClient, cursor: int | None, received_at: float | None) -> None:
-    """Refuse a `cursor` that may be of a replaced inbox. With `received_at`, the node decides."""
-    if not cursor or received_at is not None:
-        return
+def resolve_cursor(client: NodeClient, cursor: int | None, received_at: float | None) -> int | None:
+    """Return the cursor to request. A replaced disk may have reused one of an earlier release."""
+    if not cursor or cursor >= MIN_UNIQUE_CURSOR or received_at is not None:
+        return cursor
     info = client.get_info()
     if info.restored_cursor is not None and cursor > info.restored_cursor:
         raise InputError(
             f"the data directory may have been restored, copied or replaced at "
-            f"cursor={info.restored_cursor}; every later cursor needs --after-received-at"
+            f"cursor={info.restored_cursor}; a later cursor of an earlier release needs "
+            "--after-received-at"
         )
     if cursor <= info.max_reused_cursor:
         raise InputError(
@@ -97,6 +98,8 @@ def validate_cursor(client: NodeClient, cursor: int | None, received_at: float |
             "--after-received-at with that entry's received_at; "
             "if you have not stored it, read again from 0 with --json, which prints it"
         )
+    # This disk did not issue a higher one, so it says nothing about the entries since the upgrade.
+    return min(cursor, info.max_sequential_cursor)
 
 
 @click.command("nodes")
@@ -187,7 +190,7 @@ def inbox_command(
     if shows_sent and (after_cursor, after_received_at) != (None, None):
         raise InputError("--after does not apply to --sent")
     with NodeClient(data_directory, node_name) as client:
-        validate_cursor(client, after_cursor, after_received_at)
+        after_cursor = resolve_cursor(client, after_cursor, after_received_at)
         items = (
             client.list_sent_messages()
             if shows_sent
@@ -303,10 +306,11 @@ def watch_command(
     with (
         NodeClient(data_directory, node_name) as client,
         client.subscribe(
-            topics or get_args(Topic), after_cursor, after_received_at
+            topics or get_args(Topic),
+            resolve_cursor(client, after_cursor, after_received_at),
+            after_received_at,
         ) as subscription,
         contextlib.suppress(KeyboardInterrupt),
     ):
-        validate_cursor(client, after_cursor, after_received_at)
         for change in subscription:
             print_change(change, as_json)

@@ -37,6 +37,8 @@ COMMAND_MODULES = {
     "start": "drills",
     "partition": "drills",
     "heal": "drills",
+    "backup": "backup",
+    "restore": "backup",
     "gateway": "gateway",
 }
 

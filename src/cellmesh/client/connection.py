@@ -81,7 +81,9 @@ class Connection:
     def read_line(self, timeout_s: float | None) -> bytearray | None:
         """Return None at the timeout."""
         start_s = time.monotonic()
-        while (end_index := self._buffer.find(b"\n")) < 0:
+        searched_size_bytes = 0
+        while (end_index := self._buffer.find(b"\n", searched_size_bytes)) < 0:
+            searched_size_bytes = len(self._buffer)
             try:
                 self.socket.settimeout(
                     None if timeout_s is None else max(0, start_s + timeout_s - time.monotonic())

@@ -50,9 +50,7 @@ class DataDirectory:
 
     def read_manifest(self) -> Manifest:
         try:
-            contents = self.manifest_path.read_bytes()
-            manifest = decode_versioned_json(self.manifest_path, contents, Manifest, FORMAT_VERSION)
-            return _upgrade_manifest(manifest)
+            return decode_manifest(self.manifest_path, self.manifest_path.read_bytes())
         except FileNotFoundError as error:
             raise InputError(
                 f"{self.path} holds no mesh; start `cellmesh up` on it and wait until it is up"
@@ -89,7 +87,8 @@ def resolve_name(noun: str, name: str, known_names: Sequence[str]) -> str:
     raise InputError(f"unknown {noun} {quote_value(name)}{format_suggestion(name, known_names)}")
 
 
-def _upgrade_manifest(manifest: Manifest) -> Manifest:
+def decode_manifest(path: Path, contents: bytes) -> Manifest:
+    manifest = decode_versioned_json(path, contents, Manifest, FORMAT_VERSION)
     if manifest.protocol not in ("cells", _RETIRED_PROTOCOL):
         return manifest
     options = {key: value for key, value in manifest.options.items() if key not in _RETIRED_OPTIONS}

@@ -11,6 +11,8 @@ from msgspec.structs import asdict, replace
 
 API_VERSION = 1
 MAX_SENT_MESSAGE_COUNT = 1000  # A node lists only this many of its newest messages.
+# No disk of a node reuses a cursor from this value on. A lower one stands for an entry's `ordinal`.
+MIN_UNIQUE_CURSOR = 2**40
 
 T = TypeVar("T")
 
@@ -85,13 +87,17 @@ class NodeInfo(Struct, frozen=True):
     protocol: str
     speed: float
     uptime_s: float
-    inbox_id: str  # Changes when the node boots with an empty disk, which restarts the cursors.
+    inbox_id: str  # Changes when the node boots with an empty disk, and at `cellmesh restore`.
     inbox_cursor: int  # Of the newest entry; 0 if the inbox is empty.
     rejected_frame_count: int
     # Frames by real milliseconds, rounded up, from their last symbol until the process read them.
     frame_lateness_counts: dict[int, int]
-    max_reused_cursor: int = 0  # A cursor from 1 to this may also be of an earlier `inbox_id`.
-    restored_cursor: int | None = None  # So may any above this, once the data directory was copied.
+    inbox_size: int = 0  # The `ordinal` of the newest entry.
+    # An earlier release issued the cursors from 1 to this. Its replaced disks may have issued
+    # those up to `max_reused_cursor` too, and those above `restored_cursor`.
+    max_sequential_cursor: int = 0
+    max_reused_cursor: int = 0
+    restored_cursor: int | None = None
     migrated_inbox: tuple[str, int] | None = None  # `inbox_id` and last cursor under dd29bf4.
     boot_ids: tuple[str, ...] = ()  # Of this disk's last 64 boots, oldest first.
     recovered_cells: tuple[CellName, ...] = ()  # At this boot, from after a restored database.
@@ -128,6 +134,7 @@ class InboxMessage(Struct, frozen=True, tag="message"):
     delay_s: float | None = None  # An upper bound on the time from send to delivery.
     is_late: bool = False  # It follows its own gap notice, or a later message of its sender.
     is_order_unknown: bool = False  # Its sender lost a disk, so it may be late or the newest.
+    ordinal: int = 0  # Counts this disk's entries from 1, without gaps.
 
 
 class InboxGap(Struct, frozen=True, tag="gap"):
@@ -145,6 +152,7 @@ class InboxGap(Struct, frozen=True, tag="gap"):
     first_number: int  # 0 stands for 1, and also covers the sender's earlier sessions.
     last_number: int  # Inclusive. Numbers may skip values, so the range gives no message count.
     is_reset: bool = False
+    ordinal: int = 0
 
     def describe_range(self) -> str:
         suffix = "" if self.first_number else " and possibly some from before a restart"

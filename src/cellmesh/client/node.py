@@ -160,10 +160,10 @@ class NodeClient(_ConnectionOwner):
     def read_inbox(
         self, after_cursor: int = 0, after_received_at: float | None = None
     ) -> list[InboxItem]:
-        """Return all entries whose cursor exceeds `after_cursor`, oldest first.
+        """Return all entries after the one at `after_cursor`, oldest first.
 
-        With `after_received_at`, the request is refused unless the entry at `after_cursor` has
-        that `received_at`, which proves that the inbox is still the one that was read.
+        The request is refused if the node's disk was replaced by one without that entry, or if the
+        entry's `received_at` differs from `after_received_at`.
         """
         _validate_received_at(after_received_at)
         items: list[InboxItem] = []
@@ -198,6 +198,10 @@ class NodeClient(_ConnectionOwner):
             connection.close()
             raise
         return Subscription(connection)
+
+    def export_database(self) -> bytes:
+        """Return the node's SQLite database at its latest commit, for `cellmesh backup`."""
+        return self._send_request(requests.ExportDatabase(), bytes)
 
     def _wait_for_write(
         self,

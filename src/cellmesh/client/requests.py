@@ -84,6 +84,10 @@ class Subscribe(Request, tag="subscribe"):
     after_received_at: float | None = None
 
 
+class ExportDatabase(Request, tag="export_database"):
+    pass
+
+
 NodeRequest = (
     GetInfo
     | ListNodes
@@ -99,6 +103,7 @@ NodeRequest = (
     | ListSentMessages
     | ReadInbox
     | Subscribe
+    | ExportDatabase
 )
 
 DrillAction = Literal["stop", "kill", "start", "partition", "heal"]

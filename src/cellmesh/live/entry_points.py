@@ -20,14 +20,14 @@ from cellmesh.live.mesh_directory import (
     create_mesh,
     load_mesh,
     lock_directory,
+    verify_restore_complete,
     write_mesh,
 )
 from cellmesh.live.remote_agent import RemoteAgent
 from cellmesh.live.remote_listener import MAX_HANDSHAKE_COUNT
 from cellmesh.simulation.forking import raise_open_file_limit
 from cellmesh.simulation.transport import Address, open_listener, read_token
-
-PRIVATE_UMASK = 0o077
+from cellmesh.storage.files import PRIVATE_UMASK
 
 
 def run_mesh(
@@ -49,6 +49,7 @@ def run_mesh(
     token = read_token() if listen_address else ""
     raise_open_file_limit(MAX_CONNECTION_COUNT + MAX_HANDSHAKE_COUNT + share_count)
     with lock_directory(directory) as is_first_claim, contextlib.ExitStack() as stack:
+        verify_restore_complete(directory)
         if not directory.manifest_path.exists():
             begin_creation(directory, request, is_first_claim)
         remote_access = bound_address = None
@@ -71,6 +72,7 @@ def host_share(directory: DataDirectory, share: int, address: Address, token: st
     """Run until the launcher stops the mesh, or until SIGINT, SIGTERM or SIGHUP."""
     _configure_process()
     with lock_directory(directory):
+        verify_restore_complete(directory)
         _run_until_signal(RemoteAgent(directory, share).run(address, token))
 
 

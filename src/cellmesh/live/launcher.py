@@ -74,9 +74,7 @@ class Launcher:
         )
         self._wall_clock = WallClock(directory, clock)
         self._wall_clock.store_lead()
-        self._listener = RemoteListener(
-            directory, self._manifest, router, clock, self._create_assignment
-        )
+        self._listener = RemoteListener(self._manifest, router, clock, self._create_assignment)
         self._server = ApiServer(ControlRequest, self._handle_request)
         self._channel_pid: int | None = None
 

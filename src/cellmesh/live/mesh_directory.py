@@ -14,7 +14,6 @@ import msgspec
 
 from cellmesh.client.directory import FORMAT_VERSION, DataDirectory, Manifest
 from cellmesh.errors import InputError
-from cellmesh.live.host_runs import create_run_list
 from cellmesh.live.keys import MeshKeys
 from cellmesh.node.protocols import DEFAULT_PROTOCOL, get_node_factory, run_trial_boot
 from cellmesh.protocol.migration import RECORD_FORMAT_VERSION
@@ -38,6 +37,7 @@ KEYS_NAME = "keys.json"
 SCENARIO_NAME = "scenario"
 TIME_NAME = "mesh-time"
 CREATION_MARKER_NAME = "creating"  # Holds the arguments of a creation until it is complete.
+RESTORE_MARKER_NAME = "restoring"  # Exists while `cellmesh restore` replaces a whole mesh.
 MAX_PATH_SIZE_BYTES = MAX_DATABASE_PATH_SIZE_BYTES - len(f"/nodes/1023/{DATABASE_NAME}")
 
 
@@ -120,6 +120,13 @@ def lock_directory(directory: DataDirectory) -> Iterator[bool]:
         yield not is_claimed
 
 
+def verify_restore_complete(directory: DataDirectory) -> None:
+    if (directory.path / RESTORE_MARKER_NAME).exists():
+        raise InputError(
+            f"the restore of {directory.path} did not complete; run `cellmesh restore` again"
+        )
+
+
 def begin_creation(directory: DataDirectory, request: MeshRequest, is_first_claim: bool) -> None:
     """Refuse to complete another command's interrupted creation with the default scenario."""
     if directory.get_store_directory(0).parent.exists():
@@ -169,8 +176,6 @@ def write_mesh(directory: DataDirectory, mesh: StoredMesh) -> None:
         sync_directory(scenario_directory)
         write_private_file(directory.path / KEYS_NAME, msgspec.json.encode(mesh.keys))
         write_private_file(directory.path / TIME_NAME, TimeCheckpoint.encode_time(0))
-        for share in range(1, mesh.manifest.share_count):
-            create_run_list(directory, share)
         write_private_file(directory.manifest_path, msgspec.json.encode(mesh.manifest))
         (directory.path / CREATION_MARKER_NAME).unlink(missing_ok=True)
     except OSError as error:

@@ -132,7 +132,6 @@ class Assignment(_Message):
     speed: float
     keys: MeshKeys
     min_wall_clock_origin_s: float = 0.0  # A node's wall clock at mesh time 0 is at least this.
-    last_run_id: str | None = None  # Of the share's latest `cellmesh host`, in any launch.
 
 
 class Dismiss(_Message):

@@ -28,6 +28,7 @@ from cellmesh.errors import InputError
 from cellmesh.live import views
 from cellmesh.live.api_server import Stream
 from cellmesh.live.cell_states import CellStates
+from cellmesh.live.cursors import count_read_entries
 from cellmesh.live.messages import WriteId
 from cellmesh.live.node_driver import NodeDriver
 from cellmesh.live.node_store import NodeStore
@@ -88,10 +89,13 @@ class NodeApi:
                 )
         self._store.sync()
 
-    def is_write_obsolete(self, write: writes.Write, write_id: WriteId) -> bool:
-        """Return whether a repeated write is stored, or would replace a client's later status."""
+    def is_write_obsolete(self, write: writes.Write, write_id: WriteId, is_repeated: bool) -> bool:
+        """Return whether `write` is stored, or is repeated after a client's later status.
+
+        A mesh that is restored from a backup of a running one plays some stored writes again.
+        """
         is_status = isinstance(write, writes.StatusWrite)
-        is_replaced = is_status and write_id[0] < self._store.client_status_time_us
+        is_replaced = is_repeated and is_status and write_id[0] < self._store.client_status_time_us
         return is_replaced or write_id <= self._store.last_write_id
 
     def submit_workload_write(self, write: writes.Write, write_id: WriteId | None = None) -> None:
@@ -138,10 +142,12 @@ class NodeApi:
             case requests.ListSentMessages():
                 return list(self._store.sent_messages.values())
             case requests.ReadInbox(limit=limit):
-                return self._read_inbox(self._resolve_cursor(request), limit)
+                return self._read_inbox(self._count_read_entries(request), limit)
             case requests.Subscribe(topics):
-                subscriber = Subscriber(topics, self._resolve_cursor(request))
+                subscriber = Subscriber(topics, self._count_read_entries(request))
                 return Stream(self._generate_changes(subscriber))
+            case requests.ExportDatabase():
+                return self._store.export_database()
             case _:
                 assert_never(request)
 
@@ -162,11 +168,13 @@ class NodeApi:
             speed=self._driver.clock.speed,
             uptime_s=now_us / 1e6,
             inbox_id=self._store.settings.inbox_id,
-            inbox_cursor=self._store.publish_newest_cursor(),
+            inbox_cursor=self._store.read_newest_cursor(),
             rejected_frame_count=node.rejected_frame_count,
             frame_lateness_counts=self._driver.frame_lateness_counts,
-            max_reused_cursor=self._store.get_max_reused_cursor(),
-            restored_cursor=self._store.get_restored_cursor(),
+            inbox_size=self._store.get_inbox_size(),
+            max_sequential_cursor=self._store.settings.max_sequential_cursor or 0,
+            max_reused_cursor=self._store.settings.max_reused_cursor,
+            restored_cursor=self._store.settings.restored_cursor,
             migrated_inbox=self._store.settings.migrated_inbox,
             boot_ids=self._store.settings.boot_ids,
             recovered_cells=self._store.get_recovered_cells(),
@@ -182,30 +190,19 @@ class NodeApi:
         channels = {name for owner in node.list_owners(now_us) for name in owner.member.channels}
         return _resolve_numbered_name("channel", recipient, sorted(channels))
 
-    def _resolve_cursor(self, request: requests.ReadInbox | requests.Subscribe) -> int:
-        after_cursor, after_received_at = request.after_cursor, request.after_received_at
-        newest_cursor = self._store.get_inbox_size()
-        if after_cursor is not None and after_cursor > newest_cursor:
-            raise InputError(
-                f"{after_cursor=} exceeds {newest_cursor=}; "
-                "if the node's disk was replaced, read again from 0"
-            )
-        if after_received_at is not None:
-            if not after_cursor:
-                raise InputError("after_received_at needs an after_cursor of at least 1")
-            if self._store.read_inbox(after_cursor - 1, 1)[0].wall_clock_s != after_received_at:
-                raise InputError(
-                    f"the entry at {after_cursor=} does not have {after_received_at=}; "
-                    "the node's disk was replaced, so read again from 0"
-                )
-        return newest_cursor if after_cursor is None else after_cursor
+    def _count_read_entries(self, request: requests.ReadInbox | requests.Subscribe) -> int:
+        if request.after_cursor is None and request.after_received_at is None:
+            return self._store.get_inbox_size()
+        return count_read_entries(self._store, request.after_cursor or 0, request.after_received_at)
 
-    def _read_inbox(self, after_cursor: int, limit: int) -> list[InboxItem]:
-        self._store.publish_newest_cursor()
-        items = map(views.convert_inbox_entry, self._store.read_inbox(after_cursor, limit))
+    def _read_inbox(self, start_index: int, limit: int) -> list[InboxItem]:
+        items = map(views.convert_inbox_entry, self._store.read_inbox(start_index, limit))
         # The protocol stores a placeholder for a walk-in whose name it has not heard yet.
         names = self._manifest.node_names
-        return [replace(item, sender=names[item.sender_address]) for item in items]
+        return [
+            replace(item, sender=names[item.sender_address], ordinal=ordinal)
+            for ordinal, item in enumerate(items, start_index + 1)
+        ]
 
     async def _send_message(
         self, recipient: str, text: str, idempotency_key: str | None
@@ -271,8 +268,8 @@ class NodeApi:
                 changed_views = [views.convert_owner(owner) for owner in owners if owner]
                 items: list[InboxItem] = []
                 if "inbox" in subscriber.topics:
-                    items = self._read_inbox(subscriber.inbox_cursor, requests.MAX_INBOX_PAGE_SIZE)
-                    subscriber.inbox_cursor += len(items)
+                    items = self._read_inbox(subscriber.inbox_index, requests.MAX_INBOX_PAGE_SIZE)
+                    subscriber.inbox_index += len(items)
                 yield [*items, *changed_writes, *self._take_views(subscriber, changed_views)]
                 if len(items) < requests.MAX_INBOX_PAGE_SIZE:
                     await subscriber.has_changes.wait()

@@ -22,6 +22,7 @@ from cellmesh.live.messages import (
 )
 from cellmesh.live.node_api import NodeApi, SentMessageRecorder
 from cellmesh.live.node_driver import NodeDriver
+from cellmesh.live.node_lock import lock_for_boot, open_lock_file
 from cellmesh.live.node_store import NodeStore
 from cellmesh.live.store_identity import StoreIdentity
 from cellmesh.node.clock import NodeClock
@@ -63,9 +64,7 @@ async def run_node(
                 api.submit_workload_write(message.write)
             case ScriptedWrite():
                 write, write_id = message.write, message.write_id
-                if not (
-                    message.is_repeated and write_id and api.is_write_obsolete(write, write_id)
-                ):
+                if not (write_id and api.is_write_obsolete(write, write_id, message.is_repeated)):
                     api.submit_workload_write(write, write_id)
                 link.send_message(ScriptedWriteHandled(write_id))
             case BeginShutdown():
@@ -80,16 +79,17 @@ async def run_node(
     store_directory = directory.get_store_directory(address)
     identity = StoreIdentity(store_directory, assignment.manifest, assignment.keys, address)
     store = NodeStore(
-        store_directory, mesh_clock.speed, measure_lateness_s, identity.verify_contents
+        store_directory, mesh_clock.speed, measure_lateness_s, identity.claim_database
     )
     link = Link(handle_message)
     await link.open(agent_socket)
     driver = NodeDriver(create_host, mesh_clock, link)
     api = NodeApi(driver, store, assignment.manifest)
     try:
+        lock_file = open_lock_file(directory)
+        lock_for_boot(lock_file, address)
         identity.verify_directory()
         driver.boot()
-        identity.mark_directory()
         api.reconcile_message_states()
     except StoreError as error:
         link.send_message(BootFailed(str(error)))
@@ -97,4 +97,5 @@ async def run_node(
     server = ApiServer(NodeRequest, api.handle_request)
     await server.listen(directory.get_node_socket_path(address))
     link.send_message(NodeStateChanged(address, os.getpid()))
-    await link.closed.wait()
+    with lock_file:
+        await link.closed.wait()

@@ -11,12 +11,16 @@ import msgspec
 
 from cellmesh.client.model import MAX_SENT_MESSAGE_COUNT, CellName, MessageState, SentMessage
 from cellmesh.live.cell_mirror import CellMirror
-from cellmesh.live.inbox_watermark import InboxWatermark
+from cellmesh.live.cursors import allocate_cursor, read_cursor
+from cellmesh.live.legacy_watermark import Watermark, create_watermark, read_watermark
 from cellmesh.live.messages import WriteId
 from cellmesh.protocol.effects import StoreRecord
 from cellmesh.protocol.migration import RECORD_FORMAT_KEY
+from cellmesh.storage.files import PRIVATE_FILE_MODE
 from cellmesh.storage.sqlite import SqliteStore
 from cellmesh.storage.store import InboxEvent, Store
+
+RESTORED_MARKER_NAME = "restored"  # Beside the database, from a restore until the next boot.
 
 _API_PREFIX = "client-api/"  # The protocol is not given these records.
 _SETTINGS_KEY = f"{_API_PREFIX}settings"
@@ -36,6 +40,14 @@ class _Settings(msgspec.Struct):
     manual_cells: set[str] = set()  # msgspec copies an empty default.
     migrated_inbox: tuple[str, int] | None = None  # See `NodeInfo`.
     boot_ids: tuple[str, ...] = ()
+    max_sequential_cursor: int | None = None  # None if an earlier release wrote the database last.
+    max_reused_cursor: int = 0
+    restored_cursor: int | None = None
+
+
+def mark_restored(store_directory: Path) -> None:
+    """Make the next boot change `inbox_id`."""
+    (store_directory / RESTORED_MARKER_NAME).touch(PRIVATE_FILE_MODE)
 
 
 def _is_record_format_1(records: dict[str, bytes]) -> bool:
@@ -57,9 +69,7 @@ class NodeStore(SqliteStore):
     last_write_id: WriteId  # Of the scenario's latest write that the node has handled.
     client_status_time_us: int  # The mesh time of the latest status that a client has set.
     _sent_indexes: dict[str, int]
-    _keyed_message_id: str | None = None  # Of the newest synced message with an idempotency key.
-    _has_new_message = False
-    _watermark: InboxWatermark
+    _last_allocated_cursor: int
     _cell_mirror: CellMirror
 
     def __init__(
@@ -73,12 +83,13 @@ class NodeStore(SqliteStore):
         self._measure_lateness_s = measure_lateness_s
         self._verify_contents = verify_contents
 
-    def open(self) -> dict[str, bytes]:
-        self._watermark = InboxWatermark(self, self._directory)
-        records = super().open()
+    def open(self, *, refuses_loss: bool = False) -> dict[str, bytes]:
+        records = super().open(refuses_loss=refuses_loss)
         self.settings = msgspec.json.decode(records.get(_SETTINGS_KEY, b"{}"), type=_Settings)
         self._verify_contents(self, records, self.settings.inbox_id)
-        if not records:
+        self._last_allocated_cursor = self.read_newest_cursor()
+        is_new = not records
+        if is_new:
             self.settings.database_id = secrets.token_hex(8)
         self._cell_mirror = CellMirror(
             self._directory, self.settings.database_id, records, self.settings.manual_cells
@@ -91,7 +102,10 @@ class NodeStore(SqliteStore):
         has_inbox_id = _SETTINGS_KEY in records
         if has_inbox_id and not self.settings.migrated_inbox and _is_record_format_1(records):
             self.settings.migrated_inbox = (self.settings.inbox_id, self.get_inbox_size())
-        if self._cell_mirror.recovered_cells:  # The backup may lack the end of its last boot.
+        marker_path = self._directory / RESTORED_MARKER_NAME
+        is_restored = marker_path.exists()
+        if is_restored or self._cell_mirror.recovered_cells:
+            # The backup may lack the end of its last boot.
             self.settings.boot_ids = self.settings.boot_ids[:-1]
         boot_ids = (*self.settings.boot_ids, secrets.token_hex(4))
         self.settings.boot_ids = boot_ids[-_MAX_BOOT_ID_COUNT:]
@@ -101,15 +115,17 @@ class NodeStore(SqliteStore):
                 message = msgspec.json.decode(value, type=SentMessage)
                 self.sent_messages[message.message_id] = message
                 self._sent_indexes[message.message_id] = int(key.removeprefix(_SENT_PREFIX))
-        self._keyed_message_id = self._find_keyed_message_id()
-        if not self._watermark.is_inbox_intact(self.settings.inbox_id, self.sent_messages):
-            _logger.warning(
-                "%s was wiped or replaced, or is a copy; its inbox_id changes", self._directory
-            )
+        if is_new:
+            self.settings.max_sequential_cursor = 0
+        elif self.settings.max_sequential_cursor is None:
+            is_restored |= not self._upgrade_inbox()
+        if is_restored:
+            _logger.warning("%s was restored; its inbox_id changes", self._directory)
             self.settings.inbox_id = _Settings().inbox_id
         self._write_value(_SETTINGS_KEY, self.settings)
-        self.sync()  # The watermark must not name an `inbox_id` that a crash can undo.
-        self.publish_newest_cursor()  # Clients of store format 1 left no watermark.
+        self.sync()
+        with self._translate_errors():
+            marker_path.unlink(missing_ok=True)
         self.cell_records = {
             key.removeprefix(_CELL_PREFIX): value
             for key, value in records.items()
@@ -129,28 +145,11 @@ class NodeStore(SqliteStore):
         """
         super().write(records, inbox_events, time.time() - self._measure_lateness_s(wall_clock_s))
 
-    def sync(self) -> None:
-        super().sync()
-        if self._has_new_message:
-            self._has_new_message = False
-            if (message_id := self._find_keyed_message_id()) != self._keyed_message_id:
-                self._keyed_message_id = message_id
-                self.publish_newest_cursor()
-
-    def publish_newest_cursor(self) -> int:
-        """Return the newest cursor. Call before any client is shown an entry or a cursor."""
-        cursor = self.get_inbox_size()
-        self._watermark.record_cursor(self.settings.inbox_id, cursor, self._keyed_message_id)
-        return cursor
+    def read_newest_cursor(self) -> int:
+        return read_cursor(self, self.get_inbox_size())
 
     def get_recovered_cells(self) -> tuple[CellName, ...]:
         return tuple(self._cell_mirror.recovered_cells)
-
-    def get_max_reused_cursor(self) -> int:
-        return self._watermark.max_reused_cursor
-
-    def get_restored_cursor(self) -> int | None:
-        return self._watermark.restored_cursor
 
     def set_last_write_id(self, write_id: WriteId) -> None:
         """Call just before the write, so that one transaction stores both."""
@@ -178,7 +177,6 @@ class NodeStore(SqliteStore):
         message = msgspec.structs.replace(message, idempotency_key=self.next_idempotency_key)
         self._sent_indexes[message.message_id] = next(reversed(self._sent_indexes.values()), 0) + 1
         self._write_sent_message(message)
-        self._has_new_message = True
         if len(self.sent_messages) > MAX_SENT_MESSAGE_COUNT:
             oldest_id = next(iter(self.sent_messages))
             self.write([StoreRecord(self._get_sent_key(oldest_id), None)])
@@ -214,9 +212,23 @@ class NodeStore(SqliteStore):
         super()._commit(records, inbox)
         self._cell_mirror.write_records(records, self.settings.manual_cells)
 
-    def _find_keyed_message_id(self) -> str | None:
-        messages = reversed(self.sent_messages.values())
-        return next((m.message_id for m in messages if m.idempotency_key), None)
+    def _allocate_cursor(self) -> int:
+        self._last_allocated_cursor = allocate_cursor(self._last_allocated_cursor)
+        return self._last_allocated_cursor
+
+    def _upgrade_inbox(self) -> bool:
+        """Return whether it has each entry and idempotency key that the earlier release showed."""
+        settings = self.settings
+        settings.max_sequential_cursor = self.get_inbox_size()
+        if (watermark := read_watermark(self._directory)) is None:
+            create_watermark(self._directory, settings.inbox_id)
+            watermark = Watermark(settings.inbox_id)
+        has_entries = watermark.matches_inbox(self, settings.inbox_id)
+        settings.max_reused_cursor = watermark.max_reused_cursor
+        settings.restored_cursor = watermark.restored_cursor
+        if not has_entries:
+            settings.max_reused_cursor = max(watermark.max_reused_cursor, watermark.cursor)
+        return has_entries and watermark.keyed_message_id in (None, *self.sent_messages)
 
     def _write_sent_message(self, message: SentMessage) -> None:
         self.sent_messages[message.message_id] = message

@@ -14,8 +14,6 @@ from cellmesh.errors import InputError
 from cellmesh.live.agent import Agent
 from cellmesh.live.api_server import MAX_CONNECTION_COUNT
 from cellmesh.live.clock import MeshClock
-from cellmesh.live.host_runs import read_run_ids, record_run_id
-from cellmesh.live.inbox_watermark import mark_watermarks_lost
 from cellmesh.live.link import Link
 from cellmesh.live.messages import Assignment, Dismiss, Join, Message, Ping, Pong
 from cellmesh.live.program_version import compute_program_version
@@ -180,18 +178,13 @@ class RemoteAgent:
 
     def _prepare_share(self, assignment: Assignment) -> None:
         """Do the slow work before the first clock sample."""
-        own_run_ids = (None, self._run_id, *read_run_ids(self._directory, self._share))
+        path = self._directory.manifest_path
         try:
-            if assignment.last_run_id not in own_run_ids:
-                path = self._directory.get_store_directory(0).parent
-                mark_watermarks_lost(path)
             if assignment.manifest != self._manifest:
-                path = self._directory.manifest_path
                 write_private_file(path, msgspec.json.encode(assignment.manifest))
         except OSError as error:  # The transport would take it for a lost connection.
             raise InputError(f"cannot write {path}: {error.strerror}") from error
         self._manifest = assignment.manifest
-        record_run_id(self._directory, self._share, self._run_id)
         raise_open_file_limit(max(len(assignment.keys.nodes), MAX_CONNECTION_COUNT))
         get_node_factory(assignment.manifest.protocol)  # Imported once, before the forks.
 

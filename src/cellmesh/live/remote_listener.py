@@ -7,11 +7,10 @@ import socket
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from cellmesh.client.directory import DataDirectory, Manifest
+from cellmesh.client.directory import Manifest
 from cellmesh.live.accepting import accept_stream
 from cellmesh.live.agent import STOP_TIMEOUT_S
 from cellmesh.live.clock import MeshClock
-from cellmesh.live.host_runs import read_last_run_id, record_run_id
 from cellmesh.live.link import Link
 from cellmesh.live.messages import Assignment, Dismiss, Join, Message, Ping, Pong
 from cellmesh.live.player import log_action_errors
@@ -36,7 +35,6 @@ class _Claim(NamedTuple):
 class RemoteListener:
     def __init__(
         self,
-        directory: DataDirectory,
         manifest: Manifest,
         router: Router,
         clock: MeshClock,
@@ -44,7 +42,6 @@ class RemoteListener:
     ) -> None:
         # Unless this is set when the listener is cancelled, the agents keep their nodes running.
         self.is_stop_requested = False
-        self._directory = directory
         self._manifest = manifest
         self._router = router
         self._program_version = compute_program_version()
@@ -98,12 +95,12 @@ class RemoteListener:
 
     async def _serve_agent(self, stream: socket.socket, host: str, token: str) -> None:
         is_attached = False
-        share, run_id = 0, ""
+        share = 0
 
         def handle_message(message: Message) -> None:
-            nonlocal is_attached, share, run_id
+            nonlocal is_attached, share
             if isinstance(message, Join):
-                share, run_id = message.share, message.run_id
+                share = message.share
                 self._admit_agent(session, message)
             elif isinstance(message, Dismiss) and message.error is None:
                 self._confirmations[share].set()
@@ -111,7 +108,6 @@ class RemoteListener:
                 session.link.send_message(Pong(message.sent_at_s, self._clock.read_us()))
                 if message.is_synchronized and session.nodes and not is_attached:
                     is_attached = True
-                    record_run_id(self._directory, share, run_id)
                     self._router.attach_agent(session).add_done_callback(log_action_errors)
                     _logger.info("%s hosts %d nodes", host, len(session.nodes))
             else:
@@ -153,7 +149,6 @@ class RemoteListener:
         assignment = self._create_assignment(join.share, session.nodes)
         # Nodes that ran through another claim restart, because their sessions are superseded.
         assignment.launch_id += f"/{claim_number}"
-        assignment.last_run_id = read_last_run_id(self._directory, join.share, join.mesh_id is None)
         session.link.send_message(assignment)
 
     def _find_join_error(self, join: Join) -> str | None:

@@ -11,9 +11,9 @@ import msgspec
 
 from cellmesh.client.directory import Manifest
 from cellmesh.errors import InputError
-from cellmesh.live.inbox_watermark import read_watermark_inbox_id
 from cellmesh.live.keys import MeshKeys
-from cellmesh.live.store_keys import has_foreign_keys
+from cellmesh.live.legacy_watermark import get_watermark_path, read_watermark
+from cellmesh.live.store_keys import iterate_key_matches
 from cellmesh.node.protocols import DEFAULT_PROTOCOL
 from cellmesh.protocol.cells.owner import SESSION_KEY
 from cellmesh.protocol.effects import MessageDelivered
@@ -24,6 +24,7 @@ from cellmesh.versioned_json import decode_versioned_json
 
 FORMAT_VERSION = 1
 IDENTITY_NAME = "identity.json"
+FIRST_IDENTIFIED_RECORD_FORMAT = 3  # Its release was the first to write `IDENTITY_NAME`.
 
 
 class _Identity(msgspec.Struct, frozen=True):
@@ -61,15 +62,22 @@ class StoreIdentity:
                 f"mesh_id={stored.mesh_id}, not {expected.mesh_id}"
             )
 
-    def verify_contents(self, store: Store, records: dict[str, bytes], inbox_id: str) -> None:
-        """Raise `StoreError` if a database without `identity.json` shows that it is another's."""
+    def claim_database(self, store: Store, records: dict[str, bytes], inbox_id: str) -> None:
+        """Call before `records` change. Raise `StoreError` if they may be another node's."""
         if self._read_identity():
             return
+        self._verify_contents(store, records, inbox_id)
+        try:
+            write_private_file(self._path, msgspec.json.encode(self._identity))
+        except OSError as error:
+            raise StoreError(f"cannot write {self._path}: {error.strerror}") from error
+
+    def _verify_contents(self, store: Store, records: dict[str, bytes], inbox_id: str) -> None:
         directory, name = self._path.parent, self._identity.name
         if self._manifest.protocol != DEFAULT_PROTOCOL:
             records = {}
-        version = records.get(RECORD_FORMAT_KEY)
-        if version and msgspec.msgpack.decode(version) < self._manifest.first_record_format:
+        version = msgspec.msgpack.decode(records.get(RECORD_FORMAT_KEY, b"\0"))
+        if 0 < version < self._manifest.first_record_format:
             raise StoreError(
                 f"{directory} is from another mesh: its release is older than this mesh"
             )
@@ -78,8 +86,16 @@ class StoreIdentity:
                 raise StoreError(
                     f"{directory} is the database of node {owner_name!r}, not of {name!r}"
                 )
-        if has_foreign_keys(records, self._keys, self._identity.address):
+        key_matches = set(iterate_key_matches(records, self._keys, self._identity.address))
+        if key_matches == {False}:
             raise StoreError(f"{directory} is from another mesh: its records have other keys")
+        is_unproven = 0 < version < FIRST_IDENTIFIED_RECORD_FORMAT and not key_matches
+        if is_unproven and _read_inbox_id(directory) not in (None, inbox_id):
+            raise StoreError(
+                f"{directory} is from another mesh, or from before a wipe or restore of this "
+                f"node: its {inbox_id=} is not that in {get_watermark_path(directory)}; "
+                "delete that file if the database is this node's"
+            )
 
     def _iterate_owner_names(
         self, store: Store, records: dict[str, bytes], inbox_id: str
@@ -95,18 +111,10 @@ class StoreIdentity:
             if isinstance(event, MessageDelivered) and not event.recipient.startswith("#"):
                 yield event.recipient
         directory = self._path.parent
-        if records and read_watermark_inbox_id(directory) not in (None, inbox_id):
+        if records and _read_inbox_id(directory) not in (None, inbox_id):
             for address, name in names.items():
-                if read_watermark_inbox_id(directory.with_name(str(address))) == inbox_id:
+                if _read_inbox_id(directory.with_name(str(address))) == inbox_id:
                     yield name
-
-    def mark_directory(self) -> None:
-        """Call after the database is opened, which may have created the directory."""
-        if self._identity != self._read_identity():
-            try:
-                write_private_file(self._path, msgspec.json.encode(self._identity))
-            except OSError as error:
-                raise StoreError(f"cannot write {self._path}: {error.strerror}") from error
 
     def _read_identity(self) -> _Identity | None:
         """Return None for a new directory, or one of an earlier release."""
@@ -121,6 +129,12 @@ class StoreIdentity:
             raise StoreError(
                 f"cannot read {self._path}: {error}; delete it if the database is this node's"
             ) from error
+
+
+def _read_inbox_id(store_directory: Path) -> str | None:
+    """Return the node's `inbox_id` at its upgrade from an earlier release, if known."""
+    watermark = read_watermark(store_directory)
+    return watermark.inbox_id if watermark else None
 
 
 def _iterate_owner_addresses(records: dict[str, bytes]) -> Iterator[int]:

@@ -9,12 +9,7 @@ from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.crypto import decrypt_data, derive_pairwise_key
 
 
-def has_foreign_keys(records: dict[str, bytes], keys: MeshKeys, address: int) -> bool:
-    """Return whether some of `records` depend on a key, and none of those matches `keys`."""
-    return set(_iterate_key_matches(records, keys, address)) == {False}
-
-
-def _iterate_key_matches(records: dict[str, bytes], keys: MeshKeys, address: int) -> Iterator[bool]:
+def iterate_key_matches(records: dict[str, bytes], keys: MeshKeys, address: int) -> Iterator[bool]:
     """Check each walk-in's public key, and each direct message to or from `address`."""
     public_keys = {each: member.public_key for each, member in keys.network.roster.items()}
     for walk_in, public_key in _iterate_walk_in_keys(records):

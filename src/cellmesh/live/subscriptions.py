@@ -8,9 +8,9 @@ from cellmesh.protocol.values import CellCopy
 
 
 class Subscriber:
-    def __init__(self, topics: Collection[Topic], inbox_cursor: int) -> None:
+    def __init__(self, topics: Collection[Topic], inbox_index: int) -> None:
         self.topics = topics
-        self.inbox_cursor = inbox_cursor
+        self.inbox_index = inbox_index  # Of the next entry to send.
         self.changed_owners: set[int] = set()
         self.changed_cells: dict[str, CellWrite] = {}
         self.replaced_cells: dict[tuple[str, str], CellWrite] = {}  # By cell and state.

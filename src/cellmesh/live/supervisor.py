@@ -25,6 +25,7 @@ from cellmesh.live.messages import (
     WriteId,
 )
 from cellmesh.live.node_process import run_node
+from cellmesh.live.node_store import mark_restored
 from cellmesh.live.processes import ChildProcess
 from cellmesh.node.clock import NodeClock
 from cellmesh.node.host import SHUTDOWN_TIMEOUT_US
@@ -144,7 +145,8 @@ class NodeSupervisor:
     async def _apply_action(self, address: int, action: Action, value: float | None) -> None:
         node = self._nodes[address]
         boot = node.boot
-        store = SqliteStore(self._directory.get_store_directory(address))
+        store_directory = self._directory.get_store_directory(address)
+        store = SqliteStore(store_directory)
         match action:
             case Action.CRASH if boot:
                 await _kill_process(boot)
@@ -171,8 +173,9 @@ class NodeSupervisor:
             case Action.WIPE:
                 store.wipe()
             case Action.RESTORE:  # The event replaces the whole disk, not only the database.
-                remove_cell_mirror(self._directory.get_store_directory(address))
+                remove_cell_mirror(store_directory)
                 store.restore()
+                mark_restored(store_directory)
             case Action.CLOCK_STEP:
                 node.clock.wall_clock_step_s = value or 0
             case Action.CLOCK_UNSET:

@@ -38,10 +38,7 @@ class WallClock:
         self._path = directory.path / LEAD_NAME
         self._mesh_clock = mesh_clock
         self._write_file: Callable[[Path, bytes], None] = write_private_file
-        try:
-            lead_s = self._read_lead_s() if self._path.exists() else 0
-        except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise InputError(f"cannot read {self._path}: {error}") from error
+        lead_s = read_lead_s(directory)
         self.origin_s = max(min_origin_s, time.time() + lead_s - mesh_clock.read_us() / 1e6)
 
     async def renew_lease(self) -> None:
@@ -61,8 +58,13 @@ class WallClock:
                 raise InputError(f"cannot write {self._path}: {error.strerror}") from error
             self._write_file = overwrite_file  # A renewal then succeeds on a full disk.
 
-    def _read_lead_s(self) -> int:
-        contents = self._path.read_bytes()
+
+def read_lead_s(directory: DataDirectory) -> int:
+    path = directory.path / LEAD_NAME
+    try:
+        contents = path.read_bytes() if path.exists() else b"0"
         if contents.strip().removeprefix(b"-").isdigit():
             return int(contents)
-        return decode_versioned_json(self._path, contents, _StoredLead, FORMAT_VERSION).lead_s
+        return decode_versioned_json(path, contents, _StoredLead, FORMAT_VERSION).lead_s
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InputError(f"cannot read {path}: {error}") from error

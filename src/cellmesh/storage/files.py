@@ -5,6 +5,7 @@ from pathlib import Path
 
 PRIVATE_DIRECTORY_MODE = 0o700
 PRIVATE_FILE_MODE = 0o600
+PRIVATE_UMASK = 0o077
 
 
 def sync_path(path: Path) -> None:

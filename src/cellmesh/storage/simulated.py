@@ -18,8 +18,8 @@ class SimulatedStore(Store):
     def open(self) -> dict[str, bytes]:
         return dict(sorted(self._records.items()))
 
-    def read_inbox(self, after_cursor: int, max_entry_count: int) -> list[InboxEntry]:
-        return self._inbox[after_cursor : after_cursor + max_entry_count]
+    def read_inbox(self, start_index: int, max_entry_count: int) -> list[InboxEntry]:
+        return self._inbox[start_index : start_index + max_entry_count]
 
     def get_inbox_size(self) -> int:
         return len(self._inbox)

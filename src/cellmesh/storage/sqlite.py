@@ -36,7 +36,8 @@ from cellmesh.storage.recovery_log import RECOVERY_LOG_NAME, Commit, RecoveryLog
 from cellmesh.storage.store import InboxEntry, InboxEvent, Store, StoreError
 
 # Version 2 added optional fields to the rows. Version 3 added `state` and the commit count file.
-FORMAT_VERSION = 3
+# Version 4 added `_InboxRow.cursor`.
+FORMAT_VERSION = 4
 DATABASE_NAME = "store.sqlite3"
 LOG_NAME = f"{DATABASE_NAME}-wal"
 COMMIT_COUNT_NAME = "commit-count"
@@ -67,6 +68,7 @@ class _InboxRow(msgspec.Struct, omit_defaults=True):
     gap: GapNoticed | None = None
     reset: HistoryReset | None = None
     speed: float = 1.0
+    cursor: int | None = None  # None stands for the column `cursor`, which counts the rows.
 
 
 class _CorruptDatabaseError(StoreError):
@@ -102,7 +104,7 @@ class SqliteStore(Store):
         self._speed = speed
         self._directory = directory
         self._database_path = directory / DATABASE_NAME
-        self._snapshot_directory = directory.with_name(f"{directory.name}.snapshot")
+        self._snapshot_directory = get_snapshot_directory(directory)
         self._creation_marker_path = directory / CREATION_MARKER_NAME
         self._commit_count_path = directory / COMMIT_COUNT_NAME
         self._lock_timeout_s = lock_timeout_s
@@ -112,13 +114,14 @@ class SqliteStore(Store):
             RecoveryLog(directory, self._read_database) if use_recovery_log else None
         )
 
-    def open(self) -> dict[str, bytes]:
+    def open(self, *, refuses_loss: bool = False) -> dict[str, bytes]:
+        """With `refuses_loss`, raise `StoreError` instead of booting without a counted commit."""
         self._complete_replacement(self._directory)
         try:
             try:
                 return self._load_records()
             except _CorruptDatabaseError as error:
-                self._replace_corrupt_database(error)
+                self._replace_corrupt_database(error, refuses_loss)
                 return self._load_records()
         except StoreError:
             self._disconnect()
@@ -133,18 +136,20 @@ class SqliteStore(Store):
             with contextlib.suppress(OSError):
                 (self._directory / LOG_NAME).touch(PRIVATE_FILE_MODE, exist_ok=False)
 
-    def read_inbox(self, after_cursor: int, max_entry_count: int) -> list[InboxEntry]:
+    def read_inbox(self, start_index: int, max_entry_count: int) -> list[InboxEntry]:
         entries = []
         with self._translate_errors():
-            for cursor, payload, checksum in self._get_connection().execute(
+            for ordinal, payload, checksum in self._get_connection().execute(
                 "SELECT cursor, entry, checksum FROM inbox WHERE cursor > ? ORDER BY 1 LIMIT ?",
-                (after_cursor, max_entry_count),
+                (start_index, max_entry_count),
             ):
                 _verify_checksum(b"", payload, checksum)
                 row = msgspec.json.decode(payload, type=_InboxRow)
                 event = row.message or row.gap or row.reset
                 assert event is not None
-                entries.append(InboxEntry(cursor, row.wall_clock_s, event, row.speed))
+                entries.append(
+                    InboxEntry(row.cursor or ordinal, row.wall_clock_s, event, row.speed)
+                )
         return entries
 
     def get_inbox_size(self) -> int:
@@ -172,13 +177,35 @@ class SqliteStore(Store):
         copy_snapshot = partial(shutil.copytree, self._snapshot_directory, dirs_exist_ok=True)
         self._replace_directory(self._directory, copy_snapshot)
 
+    def export_database(self) -> bytes:
+        """Return the latest commit of an open store as a database file that needs no log."""
+        with self._translate_errors(), contextlib.closing(sqlite3.connect(":memory:")) as target:
+            self._get_connection().backup(target)
+            return target.serialize()
+
+    def copy_files(self, destination: Path) -> bool:
+        """Copy a closed store without changing or locking it. Return whether it exists.
+
+        In name order the commit count comes first, so it is a lower bound for the other files.
+        """
+        sources = filter(Path.exists, (self._directory, _get_staged_directory(self._directory)))
+        if (source := next(sources, None)) is None:
+            return False
+        with self._translate_errors():
+            for path in sorted(filter(Path.is_file, source.iterdir())):
+                with contextlib.suppress(FileNotFoundError):  # Another process may have it open.
+                    shutil.copyfile(path, destination / path.name)
+        return True
+
+    def replace_files(self, replacement_directory: Path, old_directory: Path) -> None:
+        """Move a closed store to `old_directory`. `replacement_directory`, if any, replaces it."""
+        self._complete_replacement(self._directory)
+        with self._translate_errors():
+            self._swap_directory(self._directory, replacement_directory, old_directory)
+
     def _copy_database(self, destination: Path) -> None:
         if self._connection is not None:  # Closing a copied file would release its lock.
-            path = destination / DATABASE_NAME
-            path.touch(PRIVATE_FILE_MODE)
-            with contextlib.closing(sqlite3.connect(path)) as target:
-                self._connection.backup(target)
-            shutil.copy(self._commit_count_path, destination)
+            import_database(destination, self.export_database())
         elif self._directory.exists():
             shutil.copytree(self._directory, destination, dirs_exist_ok=True)
 
@@ -255,8 +282,13 @@ class SqliteStore(Store):
                 gap=event if isinstance(event, GapNoticed) else None,
                 reset=event if isinstance(event, HistoryReset) else None,
                 speed=self._speed,
+                cursor=self._allocate_cursor(),
             )
         )
+
+    def _allocate_cursor(self) -> int | None:
+        """Return the cursor of the next inbox entry, or None to count the entries."""
+        return None
 
     def _read_database(self) -> Commit:
         records, inbox_payloads, checksum_sum = _read_rows(self._get_connection())
@@ -396,17 +428,21 @@ class SqliteStore(Store):
         if self._commit_count != confirmed_count:
             self._write_commit_count()
 
-    def _replace_corrupt_database(self, error: _CorruptDatabaseError) -> None:
+    def _replace_corrupt_database(self, error: _CorruptDatabaseError, refuses_loss: bool) -> None:
         """The rebuilt directory is complete before the corrupt one is set aside."""
         with self._translate_errors():
             commit = self._recovery_log.merge_commits() if self._recovery_log else None
+            confirmed_count = self._read_commit_count()
+            if refuses_loss and (
+                commit is None or confirmed_count is None or commit.commit_count < confirmed_count
+            ):
+                raise error
             if commit is None:
                 destination = self._set_aside()
                 _logger.warning(
                     "%s; it was moved to %s and the node boots empty", error, destination
                 )
                 return
-            confirmed_count = self._read_commit_count()
             temporary_directory = self._directory.with_name(f"{self._directory.name}.tmp")
             shutil.rmtree(temporary_directory, ignore_errors=True)
             self._build_database(temporary_directory, commit)
@@ -464,6 +500,17 @@ class SqliteStore(Store):
             if code in _CORRUPTION_ERROR_CODES:
                 raise _CorruptDatabaseError(error) from error
             raise StoreError(f"{self._directory}: {error}") from error
+
+
+def import_database(directory: Path, contents: bytes) -> None:
+    """Write the result of `export_database` to the empty `directory`, without syncing it."""
+    for name, data in (DATABASE_NAME, contents), (COMMIT_COUNT_NAME, _encode_commit_count(0)):
+        (directory / name).touch(PRIVATE_FILE_MODE)
+        (directory / name).write_bytes(data)
+
+
+def get_snapshot_directory(directory: Path) -> Path:
+    return directory.with_name(f"{directory.name}.snapshot")
 
 
 def _get_staged_directory(directory: Path) -> Path:

@@ -14,7 +14,7 @@ class StoreError(Exception):
 
 
 class InboxEntry(NamedTuple):
-    cursor: int  # Counts from 1 on an empty disk, without gaps.
+    cursor: int  # Increases. In virtual time it counts from 1, without gaps.
     wall_clock_s: float  # The node's wall clock at delivery.
     event: InboxEvent
     speed: float = 1.0  # Monotonic seconds per wall-clock second, at delivery.
@@ -61,12 +61,12 @@ class Store(ABC):
         """Return all synced records, in key order. Called once for each boot."""
 
     @abstractmethod
-    def read_inbox(self, after_cursor: int, max_entry_count: int) -> list[InboxEntry]:
-        """Return the oldest synced entries whose cursor exceeds `after_cursor`."""
+    def read_inbox(self, start_index: int, max_entry_count: int) -> list[InboxEntry]:
+        """Return the synced entries that follow the first `start_index`, oldest first."""
 
     @abstractmethod
     def get_inbox_size(self) -> int:
-        """Return the number of synced inbox entries, which is also the newest cursor."""
+        """Return the number of synced inbox entries."""
 
     @abstractmethod
     def wipe(self) -> None:

@@ -62,7 +62,9 @@ class Backlog:
             state = self.read_state
             entry_ids = [(item.cursor, item.received_at) for item in node.read_inbox()]
             if state.position[1:] in entry_ids:
-                read_ids = state.entry_ids.union(entry_ids[: state.position.cursor])
+                read_ids = state.entry_ids.union(
+                    each for each in entry_ids if each[0] <= state.position.cursor
+                )
                 self.set_state(msgspec.structs.replace(state, entry_ids=read_ids))
 
     def set_state(self, state: ReadState) -> None:

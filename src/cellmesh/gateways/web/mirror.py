@@ -190,7 +190,7 @@ class NodeMirror(NodeFollower):
             self._store_entries(self._entries_by_key | {entry.key: entry})  # Before it is shown.
             self._add_entry(entry)
         elif isinstance(change, InboxMessage | InboxGap):
-            if change.cursor == 1:  # A restored inbox may start before the entries that are shown.
+            if not self.inbox_position.cursor:  # A restored inbox may start before those shown.
                 self._inbox_sort_key = 0
                 self._replaced_entries = {
                     key: entry

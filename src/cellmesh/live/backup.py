@@ -1,0 +1,161 @@
+"""`cellmesh backup`: copies of the databases of running, frozen and stopped nodes."""
+
+import contextlib
+import os
+import sqlite3
+import tempfile
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from cellmesh.client import NodeClient, RequestRefusedError, UnavailableError
+from cellmesh.client.directory import DataDirectory, Manifest
+from cellmesh.errors import InputError
+from cellmesh.live.backup_archive import BackupHeader, write_archive
+from cellmesh.live.early_starts import EARLY_STARTS_NAME
+from cellmesh.live.legacy_watermark import get_watermark_path
+from cellmesh.live.mesh_directory import (
+    KEYS_NAME,
+    SCENARIO_NAME,
+    TIME_NAME,
+    verify_restore_complete,
+)
+from cellmesh.live.pending_items import PENDING_ITEMS_NAME
+from cellmesh.live.store_identity import IDENTITY_NAME
+from cellmesh.live.wall_clock import LEAD_NAME
+from cellmesh.storage.sqlite import (
+    DATABASE_NAME,
+    SqliteStore,
+    get_snapshot_directory,
+    import_database,
+)
+from cellmesh.storage.store import StoreError
+
+# Read in this order and before the nodes, so that each scripted write before the time checkpoint
+# is in the pending items or in its node's database.
+SCENARIO_STATE_NAMES = (TIME_NAME, PENDING_ITEMS_NAME, EARLY_STARTS_NAME)
+GATEWAYS_NAME = "gateways"
+EXPORT_TIMEOUT_S = 1.0  # After which a node counts as frozen, and its files are read instead.
+
+_SQLITE_SUFFIXES = (".sqlite", ".sqlite3")
+
+
+def create_backup(directory: DataDirectory, path: Path, node_names: Sequence[str]) -> BackupHeader:
+    """Without `node_names`, copy all that `directory` holds. The mesh's files are only read."""
+    verify_restore_complete(directory)
+    manifest = directory.read_manifest()
+    addresses = resolve_addresses(directory, manifest, node_names)
+    if os.path.lexists(path):
+        raise InputError(f"{path} exists already; choose another name for the backup")
+
+    def iterate_files() -> Iterator[tuple[str, bytes]]:
+        yield from _read_files(directory, [directory.manifest_path])
+        if not node_names:
+            yield from _read_files(directory, _list_mesh_paths(directory, manifest))
+        for address in addresses:
+            name, store_directory = (
+                manifest.node_names[address],
+                directory.get_store_directory(address),
+            )
+            yield from _read_store(
+                directory, store_directory, name, _request_database(directory, name)
+            )
+            if not node_names:  # For the scenario's `restore` events.
+                yield from _read_store(directory, get_snapshot_directory(store_directory), name)
+
+    try:
+        return write_archive(path, iterate_files(), addresses, not node_names)
+    except (OSError, sqlite3.Error) as error:
+        raise InputError(f"cannot back up {directory.path} to {path}: {error}") from error
+
+
+def resolve_addresses(
+    directory: DataDirectory, manifest: Manifest, node_names: Sequence[str]
+) -> list[int]:
+    """Return the addresses of `node_names`, by default all those of the directory's share."""
+    share_addresses = manifest.list_share_addresses(manifest.share)
+    addresses = sorted(set(map(manifest.get_address, node_names)) or share_addresses)
+    for address in addresses:
+        if address not in share_addresses:
+            raise InputError(
+                f"node {manifest.node_names[address]!r} is of share "
+                f"{address % manifest.share_count}, but {directory.path} holds share "
+                f"{manifest.share}; use the data directory on that node's machine"
+            )
+    return addresses
+
+
+def _list_mesh_paths(directory: DataDirectory, manifest: Manifest) -> list[Path]:
+    root = directory.path
+    for name in (KEYS_NAME, TIME_NAME, SCENARIO_NAME) if manifest.share == 0 else ():
+        (root / name).stat()  # The launcher cannot resume without it.
+    return [
+        *(root / name for name in (*SCENARIO_STATE_NAMES, KEYS_NAME, LEAD_NAME)),
+        *sorted(path for path in root.glob(f"{SCENARIO_NAME}/**/*") if path.is_file()),
+        *sorted(
+            path
+            for path in root.glob(f"{GATEWAYS_NAME}/*")
+            if path.suffix in (".json", *_SQLITE_SUFFIXES)
+        ),
+    ]
+
+
+def _read_files(directory: DataDirectory, paths: Sequence[Path]) -> Iterator[tuple[str, bytes]]:
+    """Omit those that do not exist."""
+    for path in filter(Path.exists, paths):
+        name = path.relative_to(directory.path).as_posix()
+        yield (
+            name,
+            _export_gateway_log(path) if path.suffix in _SQLITE_SUFFIXES else path.read_bytes(),
+        )
+
+
+def _export_gateway_log(path: Path) -> bytes:
+    with (
+        contextlib.closing(sqlite3.connect(path)) as source,
+        contextlib.closing(sqlite3.connect(":memory:")) as target,
+    ):
+        try:
+            source.execute("SELECT count(*) FROM sqlite_master")  # `backup` has no lock timeout.
+            source.backup(target)
+        except sqlite3.Error as error:
+            raise InputError(f"cannot back up {path}: {error}") from error
+        return target.serialize() if path.stat().st_size else b""
+
+
+def _request_database(directory: DataDirectory, name: str) -> bytes | None:
+    """A running node has an exclusive lock on its database, and so exports it itself."""
+    try:
+        with NodeClient(directory.path, name, EXPORT_TIMEOUT_S) as node:
+            return node.export_database()
+    except (UnavailableError, RequestRefusedError):  # An earlier release refuses the request.
+        return None
+
+
+def _read_store(
+    directory: DataDirectory, store_directory: Path, name: str, exported: bytes | None = None
+) -> Iterator[tuple[str, bytes]]:
+    try:
+        contents = _export_verified_database(store_directory, exported)
+    except StoreError as error:
+        raise InputError(
+            f"cannot back up node {name!r} from {store_directory}: {error}; no backup was written"
+        ) from error
+    if contents is not None:
+        yield (store_directory / DATABASE_NAME).relative_to(directory.path).as_posix(), contents
+        paths = [store_directory / IDENTITY_NAME, get_watermark_path(store_directory)]
+        yield from _read_files(directory, paths)
+
+
+def _export_verified_database(store_directory: Path, exported: bytes | None) -> bytes | None:
+    """Open a copy of `exported`, or else of `store_directory`. Return None if neither exists."""
+    with tempfile.TemporaryDirectory(prefix="cellmesh-backup-") as temporary_name:
+        copy_directory = Path(temporary_name) / "node"
+        copy_directory.mkdir()
+        if exported is not None:
+            import_database(copy_directory, exported)
+        elif not SqliteStore(store_directory).copy_files(copy_directory):
+            return None
+        store = SqliteStore(copy_directory, use_fsync=False, use_recovery_log=True)
+        with contextlib.closing(store):
+            store.open(refuses_loss=True)
+            return store.export_database()
