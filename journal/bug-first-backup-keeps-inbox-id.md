@@ -1,5 +1,7 @@
 # A restore of the first backup after an upgrade kept `inbox_id`
 
+The side files and their tests below were since replaced by [cursors that no disk reuses](inbox-identity.md#cursors-that-no-disk-reuses).
+
 **Found by:** an independent tester (a model), clients.
 
 **Symptom:** After an upgrade from 5bce3e4, a backup, one more entry and a restore, `inbox --after 2`

@@ -1,5 +1,7 @@
 # On a replacement machine, `inbox --after` skipped entries
 
+The side files and their tests below were since replaced by [cursors that no disk reuses](inbox-identity.md#cursors-that-no-disk-reuses).
+
 **Found by:** an independent tester (a model), clients.
 
 **Symptom:** Another machine took a share, with a node's backup. `inbox --after 2` exited with 0 and

@@ -1,5 +1,7 @@
 # `inbox --after` skipped entries if the backup preceded the node's first boot
 
+The side files and their tests below were since replaced by [cursors that no disk reuses](inbox-identity.md#cursors-that-no-disk-reuses).
+
 - **Found by:** independent tester (a model), clients.
 - **Symptom:** A mesh was copied before one radio's first `start`, and restored later. `inbox --after 2` exited with 0, and
   omitted that radio's first two new messages.

@@ -1,5 +1,7 @@
 # The page promised that a retry after a wipe is not sent twice
 
+The side files and their tests below were since replaced by [cursors that no disk reuses](inbox-identity.md#cursors-that-no-disk-reuses).
+
 - **Found by:** independent tester (a model), clients.
 - **Symptom:** An unconfirmed message that had gone out was delivered again by Retry after the
   sender's wipe.

@@ -4,6 +4,7 @@ import itertools
 import os
 import shutil
 import signal
+import socket
 import sqlite3
 import stat
 import threading
@@ -15,7 +16,7 @@ from click.testing import CliRunner
 
 from cellmesh.cli.main import main
 from cellmesh.client import RequestRefusedError
-from cellmesh.client.directory import DataDirectory
+from cellmesh.client.directory import DataDirectory, shorten_socket_path
 from cellmesh.errors import InputError
 from cellmesh.live.backup_archive import BackupArchive
 from cellmesh.live.mesh_directory import verify_restore_complete
@@ -230,6 +231,17 @@ def test_backup_of_another_mesh_is_refused(stopped_directory, tmp_path, node_arg
     arguments = ("restore", tmp_path / "backup", *node_arguments)
     run_command(directory, *arguments, expected_error="is from another mesh")
     assert read_tree(directory) == expected_tree
+
+
+def test_running_node_of_an_earlier_release_is_not_restored(stopped_directory, tmp_path):
+    directory = DataDirectory(stopped_directory)
+    directory.socket_directory.mkdir(exist_ok=True)
+    with socket.socket(socket.AF_UNIX) as listener:
+        with shorten_socket_path(directory.get_node_socket_path(1)) as address:
+            listener.bind(address)
+        listener.listen()
+        arguments = ("restore", tmp_path / "backup", "--node", "ana")
+        run_command(stopped_directory, *arguments, expected_error="node 'ana' is running")
 
 
 def test_mistaken_arguments_change_nothing(stopped_directory, tmp_path):

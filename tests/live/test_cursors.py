@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import shutil
+import sqlite3
 import time
 
 import pytest
@@ -19,10 +20,10 @@ from cellmesh.live.store_identity import StoreIdentity
 from cellmesh.protocol.effects import MessageDelivered
 from cellmesh.protocol.values import MessageId
 from cellmesh.simulation.forking import fork_process
-from cellmesh.storage.sqlite import SqliteStore
+from cellmesh.storage.sqlite import DATABASE_NAME, SqliteStore
 from tests.live.test_backup import extract_release
 from tests.live.test_write_outcomes import deliver_text, run_after_cursor
-from tests.support.live_mesh import LiveMesh
+from tests.support.live_mesh import TIMEOUT_S, LiveMesh
 
 RELEASES = ["dd29bf4", "5bce3e4", "f06650b"]
 
@@ -153,3 +154,21 @@ def test_upgrade_survives_a_kill_at_any_commit_or_sync(tmp_path, release):
             break
         assert os.WEXITSTATUS(exit_status) == 9
     assert step > 5
+
+
+def test_damaged_row_id_repeats_no_entry_in_a_subscription(live_mesh):
+    for text in ("m1", "m2"):
+        deliver_text(live_mesh, "ana", text)
+    with live_mesh.connect("ben") as ben:
+        stored_items = ben.read_inbox()
+    live_mesh.run_drill("kill", "ben")
+    path = live_mesh.data_directory / "nodes" / "2" / DATABASE_NAME
+    with contextlib.closing(sqlite3.connect(path)) as connection:
+        connection.executescript("UPDATE inbox SET cursor = cursor | 64 WHERE cursor = 2")
+    live_mesh.run_drill("start", "ben")
+    with live_mesh.connect("ben") as ben, ben.subscribe(["inbox"], 0) as subscription:
+        for text in ("m3", "m4"):
+            deliver_text(live_mesh, "ana", text)
+        items = [subscription.read_change(TIMEOUT_S) for _ in range(4)]
+    assert [(item.ordinal, item.text) for item in items] == [(n, f"m{n}") for n in range(1, 5)]
+    assert items[:2] == stored_items

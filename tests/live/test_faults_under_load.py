@@ -100,7 +100,7 @@ def plant_defect(index, kind):
     elif kind == "message_not_sent":
         inbox[0].item = replace(item, text=f"forged {item.text}")
     elif kind == "gap_within_ring":
-        inbox[0].item = InboxGap(1, item.received_at, item.sender, 0, 0, 1, 1)
+        inbox[0].item = InboxGap(item.cursor, item.received_at, item.sender, 0, 0, 1, 1, ordinal=1)
     elif kind in ("receipt_without_delivery", "not_converged"):
         time_s, message = index.message_updates[item.text][0]
         index.message_updates[item.text].append((time_s, replace(message, state="delivered")))

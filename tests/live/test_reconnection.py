@@ -21,6 +21,8 @@ from cellmesh.live.clock import MeshClock
 from cellmesh.live.wall_clock import LEAD_NAME, WallClock
 from cellmesh.simulation.forking import fork_process, kill_processes
 from cellmesh.simulation.transport import parse_address
+from tests.live.test_backup import wait_for_inbox
+from tests.live.test_backup_commands import run_command
 from tests.live.test_launcher import wait_for_mesh_time
 from tests.live.test_machines import get_address, read_refusal, start_host, wait_for_state
 from tests.support.live_mesh import TIMEOUT_S, LiveMesh, wait_until, write_test_scenario
@@ -255,3 +257,21 @@ def test_cursor_alone_is_refused_only_on_a_host_that_lacks_its_entry(create_mesh
                                 ana.read_inbox(cursor)
                     cursors.append((name, ana.get_info().inbox_cursor))
             wait_for_state(mesh, "unreachable")
+
+
+def test_share_is_restored_on_a_replacement_machine(create_mesh, tmp_path):
+    with create_mesh() as mesh:
+        with start_host(mesh, tmp_path / "share"):
+            wait_for_state(mesh, "running")
+            with NodeClient(tmp_path / "share", "ana") as ana:
+                ana.send_message("ben", "in the backup")
+            run_command(tmp_path / "share", "backup", tmp_path / "backup")
+        wait_for_state(mesh, "unreachable")
+        arguments = ("restore", tmp_path / "backup", "--node", "ana")
+        run_command(mesh.data_directory, *arguments, expected_error="'ana' is of share 1")
+        run_command(tmp_path / "replacement", "restore", tmp_path / "backup")
+        with start_host(mesh, tmp_path / "replacement"):
+            wait_for_state(mesh, "running")
+            with NodeClient(tmp_path / "replacement", "ana") as ana:
+                assert [message.text for message in ana.list_sent_messages()] == ["in the backup"]
+            wait_for_inbox(mesh, ["in the backup"])

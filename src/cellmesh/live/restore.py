@@ -65,7 +65,7 @@ def restore_backup(
             addresses = _select_nodes(directory, archive, manifest, node_names, is_whole_mesh)
             lock_file = stack.enter_context(open_lock_file(directory))
             for address in addresses:
-                lock_for_restore(lock_file, address, manifest.node_names[address])
+                lock_for_restore(lock_file, directory, address, manifest.node_names[address])
             # Concurrent restores have different nodes. A repeated one clears an interrupted one's.
             staging = DataDirectory(directory.path / f"{addresses[0]}.{STAGING_NAME}")
             shutil.rmtree(staging.path, ignore_errors=True)
