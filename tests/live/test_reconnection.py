@@ -14,13 +14,15 @@ from pathlib import Path
 import pytest
 
 import cellmesh
-from cellmesh.client import NodeClient
+from cellmesh.client import NodeClient, RequestRefusedError
 from cellmesh.client.directory import DataDirectory
 from cellmesh.live import remote_agent, supervisor
 from cellmesh.live.clock import MeshClock
 from cellmesh.live.wall_clock import LEAD_NAME, WallClock
 from cellmesh.simulation.forking import fork_process, kill_processes
 from cellmesh.simulation.transport import parse_address
+from tests.live.test_backup import wait_for_inbox
+from tests.live.test_backup_commands import run_command
 from tests.live.test_launcher import wait_for_mesh_time
 from tests.live.test_machines import get_address, read_refusal, start_host, wait_for_state
 from tests.support.live_mesh import TIMEOUT_S, LiveMesh, wait_until, write_test_scenario
@@ -235,32 +237,41 @@ def test_host_with_other_code_of_the_same_version_is_refused(create_mesh, tmp_pa
             assert "the launcher runs cellmesh" in process.stderr.read()
 
 
-def test_cursor_alone_is_refused_only_after_a_change_of_host(create_mesh, tmp_path):
+def test_cursor_alone_is_refused_only_on_a_host_that_lacks_its_entry(create_mesh, tmp_path):
+    cursors = []  # With the name of the directory that issued each.
     with create_mesh() as mesh:
-        for name, expected_cursor in (
-            ("share", None),
-            ("share", None),
-            ("replacement", 0),
-            ("share", 0),
-        ):
+        for index, name in enumerate(("share", "share", "replacement", "share")):
             with start_host(mesh, tmp_path / name):
                 wait_for_state(mesh, "running")
-                with NodeClient(tmp_path / name, "ana", TIMEOUT_S) as ana:
-                    assert ana.get_info().restored_cursor == expected_cursor
+                with (
+                    mesh.connect("ben") as ben,
+                    NodeClient(tmp_path / name, "ana", TIMEOUT_S) as ana,
+                ):
+                    message = ben.send_message("ana", f"text {index}")
+                    ben.wait_for_message(message.message_id, "delivered", TIMEOUT_S)
+                    for cursor_name, cursor in cursors:
+                        if cursor_name == name:
+                            assert message.text in [item.text for item in ana.read_inbox(cursor)]
+                        else:
+                            with pytest.raises(RequestRefusedError, match="read again from 0"):
+                                ana.read_inbox(cursor)
+                    cursors.append((name, ana.get_info().inbox_cursor))
             wait_for_state(mesh, "unreachable")
 
 
-@pytest.mark.parametrize(("name", "expected_cursor"), [("share", None), ("replacement", 0)])
-def test_change_of_host_is_detected_without_the_run_ids_that_earlier_releases_lack(
-    create_mesh, tmp_path, name, expected_cursor
-):
+def test_share_is_restored_on_a_replacement_machine(create_mesh, tmp_path):
     with create_mesh() as mesh:
         with start_host(mesh, tmp_path / "share"):
             wait_for_state(mesh, "running")
+            with NodeClient(tmp_path / "share", "ana") as ana:
+                ana.send_message("ben", "in the backup")
+            run_command(tmp_path / "share", "backup", tmp_path / "backup")
         wait_for_state(mesh, "unreachable")
-        for directory in (mesh.data_directory, tmp_path / "share"):
-            (directory / "host-runs-1.json").unlink()
-        with start_host(mesh, tmp_path / name):
+        arguments = ("restore", tmp_path / "backup", "--node", "ana")
+        run_command(mesh.data_directory, *arguments, expected_error="'ana' is of share 1")
+        run_command(tmp_path / "replacement", "restore", tmp_path / "backup")
+        with start_host(mesh, tmp_path / "replacement"):
             wait_for_state(mesh, "running")
-            with NodeClient(tmp_path / name, "ana", TIMEOUT_S) as ana:
-                assert ana.get_info().restored_cursor == expected_cursor
+            with NodeClient(tmp_path / "replacement", "ana") as ana:
+                assert [message.text for message in ana.list_sent_messages()] == ["in the backup"]
+            wait_for_inbox(mesh, ["in the backup"])

@@ -183,7 +183,7 @@ class NodeMirror(NodeFollower):
             if sighting and sighting.state == "alive":  # The node may die before the next poll.
                 self._poll_views(node, self._sighting_log.speed)
         elif isinstance(change, InboxMessage | InboxGap):
-            if change.cursor == 1:  # A restored inbox may start before the entries that are shown.
+            if not self.inbox_position.cursor:  # A restored inbox may start before those shown.
                 self._inbox_sort_key = 0
                 self._replaced_entries = {
                     key: entry
