@@ -14,14 +14,13 @@ import msgspec
 from cellmesh.client.model import CellName
 from cellmesh.errors import InputError
 from cellmesh.live.views import CELL_NAMES
-from cellmesh.protocol.cells.mirrored_records import CELL_KEY_PREFIXES, MIRROR_KEY_PREFIX
-from cellmesh.protocol.cells.owner import WRITE_KEY_PREFIX
-from cellmesh.protocol.entries import CellWrite
+from cellmesh.protocol.core.owner import OWN_KEY_PREFIX, OwnCell
 from cellmesh.storage.files import write_private_file
 from cellmesh.storage.store import StoreError
 from cellmesh.versioned_json import decode_versioned_json
 
 FORMAT_VERSION = 1
+_CELL_KEYS = {kind: f"{OWN_KEY_PREFIX}{kind}" for kind in CELL_NAMES}
 _MANUAL_CELLS_KEY = "client-api/manual-cells"
 
 _logger = logging.getLogger(__name__)
@@ -29,7 +28,7 @@ _logger = logging.getLogger(__name__)
 
 class _MirrorFile(msgspec.Struct, frozen=True):
     database_id: str
-    records: dict[str, bytes]  # Of record format 4.
+    records: dict[str, bytes]  # Of record format 4 or later.
     checksum: int
     format_version: int = FORMAT_VERSION
 
@@ -46,10 +45,10 @@ def _compute_checksum(records: dict[str, bytes]) -> int:
     return zlib.crc32(msgspec.msgpack.encode(records))
 
 
-def _read_stamp(records: Mapping[str, bytes], kind: int) -> int | None:
+def _read_cell(records: Mapping[str, bytes], kind: int) -> OwnCell | None:
     """Return None if `records` have no write of `kind`, or are of another protocol."""
     try:
-        return msgspec.msgpack.decode(records[f"{WRITE_KEY_PREFIX}{kind}"], type=CellWrite).stamp
+        return msgspec.msgpack.decode(records[_CELL_KEYS[kind]], type=OwnCell)
     except (KeyError, msgspec.DecodeError):
         return None
 
@@ -65,25 +64,31 @@ class CellMirror:
         self._path = _get_path(store_directory)
         self._database_id = database_id
         self._records = {
-            key: value for key, value in stored_records.items() if key.startswith(CELL_KEY_PREFIXES)
+            key: value for key, value in stored_records.items() if key in _CELL_KEYS.values()
         }
         self.manual_cells = set(manual_cells)
         self.recovered_cells: list[CellName] = []  # Of which the file has a later write.
 
-    def read_records(self) -> dict[str, bytes]:
-        """Return the records for the protocol's boot, and update the attributes from the file."""
-        records = self._read_file()
+    def is_acknowledged(self, kind: int) -> bool:
+        own = _read_cell(self._records, kind)
+        return own is not None and not own.is_pending
+
+    def recover_records(self) -> dict[str, bytes]:
+        """Return the file's later writes, and update the attributes from the file."""
+        records, recovered_records = self._read_file(), {}
         manual_record = records.pop(_MANUAL_CELLS_KEY, None)
         for kind, cell in CELL_NAMES.items():
-            stamp, stored_stamp = _read_stamp(records, kind), _read_stamp(self._records, kind)
-            if stamp is None or (stored_stamp is not None and stamp < stored_stamp):
+            mirrored, stored = _read_cell(records, kind), _read_cell(self._records, kind)
+            if mirrored is None or (stored is not None and mirrored.stamp < stored.stamp):
                 continue
-            if stamp != stored_stamp:
+            if stored is None or mirrored.stamp != stored.stamp:
                 self.recovered_cells.append(cell)
+                mirrored.is_pending = True  # Its holders may have been restored too.
+                recovered_records[_CELL_KEYS[kind]] = msgspec.msgpack.encode(mirrored)
             if manual_record is not None:  # A release changes it without a write.
                 self.manual_cells -= {cell}
                 self.manual_cells |= {cell} & set(msgspec.json.decode(manual_record))
-        return {MIRROR_KEY_PREFIX + key: value for key, value in records.items()}
+        return recovered_records
 
     def _read_file(self) -> dict[str, bytes]:
         """Return no records if the file is of another database."""
@@ -105,7 +110,7 @@ class CellMirror:
         self, records: Mapping[str, bytes | None], manual_cells: Set[str] = frozenset()
     ) -> None:
         """Call after the database has committed `records`, and before a client can read them."""
-        changes = {key: data for key, data in records.items() if key.startswith(CELL_KEY_PREFIXES)}
+        changes = {key: data for key, data in records.items() if key in _CELL_KEYS.values()}
         if not changes and manual_cells == self.manual_cells:
             return
         self.manual_cells = set(manual_cells)

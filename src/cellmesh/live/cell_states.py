@@ -16,7 +16,7 @@ MAX_VERSION_COUNT = 16  # For each write: its first version, and its latest ones
 
 
 class _Write(msgspec.Struct):
-    """One value, and the versions as which the node has published it. Each boot adds one."""
+    """One value, and the versions as which the node has published it. A later stamp adds one."""
 
     value: int | str
     versions: list[Version]
@@ -38,8 +38,15 @@ class CellStates:
             writes[cell][int(index)] = msgspec.json.decode(record, type=_Write)
         return writes
 
-    def record_store(self, event: CellStored, is_of_boot: bool = False) -> None:
-        """A value `is_of_boot` is the mirror's, or this disk's even if a crash lost its record."""
+    def record_boot(self, copy: CellCopy) -> None:
+        """Take a stored cell. It has no record if a crash lost that, or if its version is new."""
+        cell = CELL_NAMES[copy.kind]
+        if not self.is_current(copy):
+            self.record_store(CellStored(copy, copy), cell not in self._store.get_recovered_cells())
+        if self._store.is_cell_acknowledged(copy.kind):
+            self.record_acknowledgement(copy)
+
+    def record_store(self, event: CellStored, is_of_this_disk: bool = False) -> None:
         cell, version = CELL_NAMES[event.copy.kind], get_version(event.copy)
         writes = self._writes[cell]
         index = next(reversed(writes), 0)
@@ -48,11 +55,10 @@ class CellStates:
             self._add_version(current, version)
             self._set_write(cell, index, current)
             return
-        is_of_this_disk = is_of_boot and cell not in self._store.get_recovered_cells()
         if event.origin and current and not (current.acknowledged_count or is_of_this_disk):
             # The node has adopted a write from a lost disk, which alone knew the outcome.
             self._set_write(cell, index, None)
-        origins = [get_version(event.origin)] if event.origin else []
+        origins = [get_version(event.origin)] if event.origin and event.origin != event.copy else []
         self._set_write(cell, index + 1, _Write(event.copy.value, [*origins, version]))
         if len(writes) > MAX_WRITE_COUNT:
             self._set_write(cell, next(iter(writes)), None)

@@ -17,7 +17,7 @@ from cellmesh.errors import InputError
 from cellmesh.live.keys import MeshKeys
 from cellmesh.live.provisioned_values import refuse_edited_values
 from cellmesh.node.protocols import DEFAULT_PROTOCOL, get_node_factory, run_trial_boot
-from cellmesh.protocol.migration import RECORD_FORMAT_VERSION
+from cellmesh.protocol.core.node_state import RECORD_FORMAT_VERSION
 from cellmesh.scenario.geometry import NO_FIX
 from cellmesh.scenario.loading import load_scenario, load_written_scenario
 from cellmesh.scenario.model import REFERENCE_SENSITIVITY_DBM, Scenario

@@ -76,9 +76,13 @@ class NodeApi:
         self._site_write: writes.Write | None = None  # A repeater's position in the scenario.
         self._host.effects_observer = self._observe_effects
 
-    def reconcile_message_states(self) -> None:
-        """Call after boot: the last boot may have ended between the ring's sync and the API's."""
-        node, _ = self._get_node()
+    def reconcile_write_states(self) -> None:
+        """Call after boot: the last boot may have ended between the node's sync and the API's."""
+        node, now_us = self._get_node()
+        own_view = node.get_owner(now_us, self._member.address)
+        for cell in own_view.cells.values() if own_view else ():
+            self._own_copies[cell.copy.kind] = cell.copy
+            self._cell_states.record_boot(cell.copy)
         for message_id in self._store.sent_messages:
             state = node.get_message_state(views.parse_message_id(message_id))
             if state is None:

@@ -90,7 +90,7 @@ async def run_node(
         lock_for_boot(lock_file, address)
         identity.verify_directory()
         driver.boot()
-        api.reconcile_message_states()
+        api.reconcile_write_states()
     except StoreError as error:
         link.send_message(BootFailed(str(error)))
         raise

@@ -14,8 +14,8 @@ from cellmesh.live.cell_mirror import CellMirror
 from cellmesh.live.cursors import allocate_cursor, read_cursor
 from cellmesh.live.legacy_watermark import Watermark, create_watermark, read_watermark
 from cellmesh.live.messages import WriteId
+from cellmesh.protocol.core.node_state import RECORD_FORMAT_KEY
 from cellmesh.protocol.effects import StoreRecord
-from cellmesh.protocol.migration import RECORD_FORMAT_KEY
 from cellmesh.storage.files import PRIVATE_FILE_MODE
 from cellmesh.storage.sqlite import SqliteStore
 from cellmesh.storage.store import InboxEvent, Store
@@ -94,7 +94,9 @@ class NodeStore(SqliteStore):
         self._cell_mirror = CellMirror(
             self._directory, self.settings.database_id, records, self.settings.manual_cells
         )
-        records |= self._cell_mirror.read_records()
+        recovered_records = self._cell_mirror.recover_records()
+        self.write([StoreRecord(*item) for item in recovered_records.items()])
+        records |= recovered_records
         self.settings.manual_cells = set(self._cell_mirror.manual_cells)
         write_id = records.get(_LAST_WRITE_ID_KEY, b"[-1, 0]")
         self.last_write_id = msgspec.json.decode(write_id, type=WriteId)
@@ -150,6 +152,9 @@ class NodeStore(SqliteStore):
 
     def get_recovered_cells(self) -> tuple[CellName, ...]:
         return tuple(self._cell_mirror.recovered_cells)
+
+    def is_cell_acknowledged(self, kind: int) -> bool:
+        return self._cell_mirror.is_acknowledged(kind)
 
     def set_last_write_id(self, write_id: WriteId) -> None:
         """Call just before the write, so that one transaction stores both."""
