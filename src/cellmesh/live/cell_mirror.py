@@ -15,11 +15,14 @@ from cellmesh.client.model import CellName
 from cellmesh.errors import InputError
 from cellmesh.live.views import CELL_NAMES
 from cellmesh.protocol.core.owner import OWN_KEY_PREFIX, OwnCell
+from cellmesh.storage.conversion.cells import convert_own_cells
+from cellmesh.storage.conversion.old_records import OldRecords
 from cellmesh.storage.files import write_private_file
 from cellmesh.storage.store import StoreError
 from cellmesh.versioned_json import decode_versioned_json
 
 FORMAT_VERSION = 1
+_FIRST_RECORD_FORMAT = 4  # Its release was the first to write the file.
 _CELL_KEYS = {kind: f"{OWN_KEY_PREFIX}{kind}" for kind in CELL_NAMES}
 _MANUAL_CELLS_KEY = "client-api/manual-cells"
 
@@ -28,7 +31,7 @@ _logger = logging.getLogger(__name__)
 
 class _MirrorFile(msgspec.Struct, frozen=True):
     database_id: str
-    records: dict[str, bytes]  # Of record format 4 or later.
+    records: dict[str, bytes]
     checksum: int
     format_version: int = FORMAT_VERSION
 
@@ -104,7 +107,10 @@ class CellMirror:
             return {}
         except InputError as error:
             raise StoreError(str(error)) from error
-        return mirror.records if mirror.database_id == self._database_id else {}
+        if mirror.database_id != self._database_id:
+            return {}
+        converted = convert_own_cells(OldRecords(mirror.records), _FIRST_RECORD_FORMAT)
+        return mirror.records | {key: msgspec.msgpack.encode(own) for key, own in converted.items()}
 
     def write_records(
         self, records: Mapping[str, bytes | None], manual_cells: Set[str] = frozenset()

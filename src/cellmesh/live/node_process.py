@@ -27,7 +27,7 @@ from cellmesh.live.node_store import NodeStore
 from cellmesh.live.store_identity import StoreIdentity
 from cellmesh.node.clock import NodeClock
 from cellmesh.node.host import HostDriver, NodeHost
-from cellmesh.node.protocols import get_node_factory
+from cellmesh.node.protocols import DEFAULT_PROTOCOL, get_node_factory
 from cellmesh.simulation.forking import disable_wakeup_preemption
 from cellmesh.storage.store import StoreError
 
@@ -44,7 +44,7 @@ async def run_node(
 
     def create_host(host_driver: HostDriver) -> NodeHost:
         return NodeHost(
-            assignment.keys.get_provisioning(address),
+            provisioning,
             get_node_factory(assignment.manifest.protocol),
             assignment.manifest.options,
             store,
@@ -78,8 +78,13 @@ async def run_node(
     disable_wakeup_preemption()
     store_directory = directory.get_store_directory(address)
     identity = StoreIdentity(store_directory, assignment.manifest, assignment.keys, address)
+    provisioning = assignment.keys.get_provisioning(address)
     store = NodeStore(
-        store_directory, mesh_clock.speed, measure_lateness_s, identity.claim_database
+        store_directory,
+        mesh_clock.speed,
+        measure_lateness_s,
+        identity.claim_database,
+        provisioning if assignment.manifest.protocol == DEFAULT_PROTOCOL else None,
     )
     link = Link(handle_message)
     await link.open(agent_socket)

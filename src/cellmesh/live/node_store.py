@@ -3,7 +3,7 @@
 import logging
 import secrets
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import get_args
 
@@ -16,6 +16,8 @@ from cellmesh.live.legacy_watermark import Watermark, create_watermark, read_wat
 from cellmesh.live.messages import WriteId
 from cellmesh.protocol.core.node_state import RECORD_FORMAT_KEY
 from cellmesh.protocol.effects import StoreRecord
+from cellmesh.protocol.provisioning import Provisioning
+from cellmesh.storage.conversion import convert_records
 from cellmesh.storage.files import PRIVATE_FILE_MODE
 from cellmesh.storage.sqlite import SqliteStore
 from cellmesh.storage.store import InboxEvent, Store
@@ -60,6 +62,7 @@ class NodeStore(SqliteStore):
 
     `measure_lateness_s` returns the real time since the node's wall clock had a given reading.
     `verify_contents` gets the store, its records and its `inbox_id` before any of them changes.
+    With the `provisioning` of a cells node, `open` converts the records of an earlier release.
     """
 
     settings: _Settings
@@ -78,10 +81,12 @@ class NodeStore(SqliteStore):
         speed: float = 1.0,
         measure_lateness_s: Callable[[float], float] = lambda wall_clock_s: 0.0,
         verify_contents: Callable[[Store, dict[str, bytes], str], None] = lambda *arguments: None,
+        provisioning: Provisioning | None = None,
     ) -> None:
         super().__init__(directory, speed=speed, use_recovery_log=True)
         self._measure_lateness_s = measure_lateness_s
         self._verify_contents = verify_contents
+        self._provisioning = provisioning
 
     def open(self, *, refuses_loss: bool = False) -> dict[str, bytes]:
         records = super().open(refuses_loss=refuses_loss)
@@ -91,6 +96,10 @@ class NodeStore(SqliteStore):
         is_new = not records
         if is_new:
             self.settings.database_id = secrets.token_hex(8)
+        has_inbox_id = _SETTINGS_KEY in records
+        if has_inbox_id and not self.settings.migrated_inbox and _is_record_format_1(records):
+            self.settings.migrated_inbox = (self.settings.inbox_id, self.get_inbox_size())
+        records = self._convert_records(records)
         self._cell_mirror = CellMirror(
             self._directory, self.settings.database_id, records, self.settings.manual_cells
         )
@@ -101,9 +110,6 @@ class NodeStore(SqliteStore):
         write_id = records.get(_LAST_WRITE_ID_KEY, b"[-1, 0]")
         self.last_write_id = msgspec.json.decode(write_id, type=WriteId)
         self.client_status_time_us = int(records.get(_CLIENT_STATUS_TIME_KEY, -1))
-        has_inbox_id = _SETTINGS_KEY in records
-        if has_inbox_id and not self.settings.migrated_inbox and _is_record_format_1(records):
-            self.settings.migrated_inbox = (self.settings.inbox_id, self.get_inbox_size())
         marker_path = self._directory / RESTORED_MARKER_NAME
         is_restored = marker_path.exists()
         if is_restored or self._cell_mirror.recovered_cells:
@@ -220,6 +226,19 @@ class NodeStore(SqliteStore):
     def _allocate_cursor(self) -> int:
         self._last_allocated_cursor = allocate_cursor(self._last_allocated_cursor)
         return self._last_allocated_cursor
+
+    def _convert_records(self, records: dict[str, bytes]) -> dict[str, bytes]:
+        """Buffer the changes, so that the boot's first transaction has all of them."""
+        if self._provisioning is None:
+            return records
+        old = {key: value for key, value in records.items() if not key.startswith(_API_PREFIX)}
+        new = convert_records(old, self._iterate_inbox_events(), self._provisioning)
+        changed_keys = {key for key, _ in old.items() ^ new.items()}
+        self.write([StoreRecord(key, new.get(key)) for key in sorted(changed_keys)])
+        return {key: value for key, value in records.items() if key not in old} | dict(new)
+
+    def _iterate_inbox_events(self) -> Iterator[InboxEvent]:
+        yield from (entry.event for entry in self.read_inbox(0, self.get_inbox_size()))
 
     def _upgrade_inbox(self) -> bool:
         """Return whether it has each entry and idempotency key that the earlier release showed."""

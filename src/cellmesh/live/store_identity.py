@@ -17,13 +17,13 @@ from cellmesh.live.store_keys import iterate_key_matches
 from cellmesh.node.protocols import DEFAULT_PROTOCOL
 from cellmesh.protocol.core.node_state import RECORD_FORMAT_KEY
 from cellmesh.protocol.effects import MessageDelivered
+from cellmesh.storage.conversion.old_records import SESSION_KEY
 from cellmesh.storage.files import write_private_file
 from cellmesh.storage.store import Store, StoreError
 from cellmesh.versioned_json import decode_versioned_json
 
 FORMAT_VERSION = 1
 IDENTITY_NAME = "identity.json"
-SESSION_KEY = "session"
 FIRST_IDENTIFIED_RECORD_FORMAT = 3  # Its release was the first to write `IDENTITY_NAME`.
 
 

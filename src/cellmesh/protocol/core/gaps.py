@@ -106,7 +106,7 @@ class GapPolicy:
         """The missing message's own stamp is at most that of the one which links to it."""
         session_id, number = hole.link
         return self._store.is_below_ring(
-            hole.message._replace(session_id=session_id, number=number)
+            hole.message._replace(session_id=session_id, number=number, stamp=hole.max_stamp)
         )
 
     def _may_give_up(self, hole: Hole, since_us: int, heard_us: int, now_us: int) -> bool:

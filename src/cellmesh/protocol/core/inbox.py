@@ -51,6 +51,11 @@ class Hole(NamedTuple):
     message: Message
     link: Link
 
+    @property
+    def max_stamp(self) -> int:
+        """Converted messages repeat their numbers, so only the stamp sets `message` apart."""
+        return self.message.stamp - (self.message.stamp < 0 and self.link != self.message.link)
+
 
 def _append_bounded(elements: list[Any], element: Any) -> None:
     elements.append(element)
@@ -168,8 +173,10 @@ class Inbox:
                 number,
             )
         )
-        _append_bounded(cursor.gaps, Gap(message.chain_id, first_number - 1, number, message.stamp))
-        self._move_tip(sender, cursor, hole.link, message.chain_id)
+        _append_bounded(
+            cursor.gaps, Gap(message.chain_id, first_number - 1, number, hole.max_stamp)
+        )
+        self._move_tip(cursor, hole.link, message)
         self.advance_cursor(sender, now_us)
 
     def _get_cursor(self, sender: int) -> Cursor:
@@ -217,7 +224,7 @@ class Inbox:
         if not self._follows_tip(cursor, message) or any(
             each.session_id != message.session_id
             and (
-                each.stamp < message.stamp
+                0 <= each.stamp < message.stamp
                 or (not message.links and each.chain_id != message.chain_id)
             )
             for each in blocked
@@ -227,19 +234,32 @@ class Inbox:
             if self._store.get_created_us(message) >= self._delivered_us.get(message.owner, 0):
                 cursor.is_forked = False  # It was sent after all that the inbox has.
             is_order_unknown = cursor.is_forked and bool(cursor.delivered_links)
-            self._deliver_message(cursor, message, text, False, is_order_unknown, now_us)
-        self._move_tip(message.owner, cursor, message.link, message.chain_id)
+            is_late = not cursor.is_forked and self._precedes_tip(cursor, message)
+            self._deliver_message(cursor, message, text, is_late, is_order_unknown, now_us)
+        self._move_tip(cursor, message.link, message)
         return True
 
-    def _move_tip(self, sender: int, cursor: Cursor, link: Link, chain_id: int) -> None:
+    def _precedes_tip(self, cursor: Cursor, message: Message) -> bool:
+        """The links of converted messages are incomplete, so one can pass after a later one."""
+        tip = cursor.tip and self._store.rings[message.owner].get(cursor.tip)
+        return (
+            tip is not None
+            and tip.chain_id == message.chain_id
+            and message.stamp < min(0, tip.stamp)
+        )
+
+    def _move_tip(self, cursor: Cursor, link: Link, message: Message) -> None:
         numbers = cursor.passed_numbers
         numbers[link[0]] = max(link[1], numbers.pop(link[0], 0))
         if len(numbers) > MAX_CURSOR_LIST_SIZE:
             del numbers[next(iter(numbers))]
-        cursor.tip, cursor.chain_id = link, chain_id
-        self._store_cursor(sender)
+        if not self._precedes_tip(cursor, message):
+            cursor.tip, cursor.chain_id = link, message.chain_id
+        self._store_cursor(message.owner)
 
     def _cross_fork(self, cursor: Cursor, message: Message) -> None:
+        if message.stamp < 0 and (cursor.tip is None or message.chain_id == cursor.chain_id):
+            return  # Of a converted message, only the chain id proves a lost disk.
         cursor.is_forked = True
         if message.session_id not in cursor.reset_sessions:
             self._add_reset(message.owner, cursor, message.session_id)

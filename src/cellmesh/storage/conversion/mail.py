@@ -1,0 +1,139 @@
+"""Conversion of rings, receipts, the states of sent messages, and what a reader has delivered."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import Any
+
+from cellmesh.protocol.core.inbox import CURSOR_KEY_PREFIX, MAX_CURSOR_LIST_SIZE, Cursor, Gap
+from cellmesh.protocol.core.node_state import PENDING_RECEIPTS_KEY
+from cellmesh.protocol.core.outbox import CHAIN_KEY, SENT_KEY_PREFIX, Chain, SentMessage
+from cellmesh.protocol.core.owner import OWN_KEY_PREFIX
+from cellmesh.protocol.core.recipients import is_direct, map_recipient_names
+from cellmesh.protocol.core.records import LOSS, Link, Message, Receipt
+from cellmesh.protocol.core.store import MESSAGE_KEY_PREFIX, RECEIPT_KEY_PREFIX
+from cellmesh.protocol.effects import MessageDelivered
+from cellmesh.protocol.interface import WriteState
+from cellmesh.protocol.provisioning import NodeKind, Provisioning
+from cellmesh.protocol.values import RING_SIZE, MessageId
+from cellmesh.storage.conversion.cells import create_own_cell
+from cellmesh.storage.conversion.old_records import OldRecords, RecipientLink, SenderState
+from cellmesh.storage.conversion.ring import RingConverter, read_rings
+from cellmesh.storage.store import InboxEvent
+
+MAX_CONVERTED_STAMP = -1
+
+
+def convert_mail(
+    old: OldRecords, version: int, inbox: Iterable[InboxEvent], provisioning: Provisioning
+) -> dict[str, Any]:
+    member, values = provisioning.member, dict[str, Any]()
+    recipients = map_recipient_names(provisioning.network, member)
+    delivered_links = defaultdict[int, dict[Link, None]](dict)  # By sender, oldest first.
+    for event in inbox:
+        if isinstance(event, MessageDelivered):
+            delivered_links[event.message_id.sender][event.message_id[1:]] = None
+    receipt_ids = {key for _, key in old.list_values("entries/receipt/", tuple[int, MessageId])}
+    pending_ids = {key for _, key in old.list_values("pending-receipts/", tuple[int, MessageId])}
+    pending_receipts = []
+    for sender, old_ring in read_rings(old).items():
+        ring, delivered = RingConverter(old_ring), delivered_links[sender]
+        states = _read_sent_states(old, version, ring) if sender == member.address else {}
+        messages = [
+            each
+            for index, each in enumerate(ring.messages, -len(ring.messages))
+            if index >= -RING_SIZE
+            or states.get(each.link) is WriteState.PENDING
+            or (
+                sender != member.address
+                and each.recipient in recipients
+                and each.link not in delivered
+            )
+        ]
+        values |= {_format_key(MESSAGE_KEY_PREFIX, each): each for each in messages}
+        receipts = [
+            Receipt(*each[:3], ring.compute_max_stamp(each.link), each.number, each.recipient)
+            for each in ring.messages
+            if is_direct(each.recipient)
+            and (
+                each.id in receipt_ids
+                or each.link in delivered
+                or states.get(each.link) is WriteState.DELIVERED
+            )
+        ][-RING_SIZE:]
+        values |= {_format_key(RECEIPT_KEY_PREFIX, each): each for each in receipts}
+        if sender == member.address:
+            states |= {each[1:3]: WriteState.DELIVERED for each in receipts if each[1:3] in states}
+            values |= _convert_outbox(ring, messages, states)
+        else:
+            # In format 1 only the reader has a receipt on its disk.
+            pending_receipts += [
+                each for each in receipts if version == 1 or each[:3] in pending_ids
+            ]
+            is_repeater = member.kind is NodeKind.REPEATER
+            cursor = _create_cursor(ring, old_ring.state, list(delivered), is_repeater)
+            values[f"{CURSOR_KEY_PREFIX}{sender}"] = cursor
+    return values | {PENDING_RECEIPTS_KEY: pending_receipts}
+
+
+def _format_key(prefix: str, record: Message | Receipt) -> str:
+    return f"{prefix}{record.owner}/{record.session_id}/{record.number}"
+
+
+def _read_sent_states(old: OldRecords, version: int, ring: RingConverter) -> dict[Link, WriteState]:
+    """Return the states of the messages that were sent from this disk, oldest first."""
+    if version > 1:
+        outbox = sorted(old.list_values("outbox/", tuple[int, RecipientLink, WriteState]))
+        return {link[1:]: state for _, link, state in outbox}
+    states = old.map_values("sent/", WriteState)
+    return {
+        each.link: states.get(f"{each.session_id}/{each.number}", WriteState.ACKNOWLEDGED)
+        for each in ring.messages
+    }
+
+
+def _convert_outbox(
+    ring: RingConverter, messages: list[Message], states: dict[Link, WriteState]
+) -> dict[str, Any]:
+    held_links = {each.link for each in messages}
+    values: dict[str, Any] = {
+        f"{SENT_KEY_PREFIX}{link[0]}/{link[1]}": SentMessage(link, state)
+        for link, state in states.items()
+        if link in held_links
+    }
+    if messages:
+        last_sent = next((link for link in reversed(states) if link in held_links), None)
+        highest = messages[-1].link
+        session_id, number = last_sent or highest
+        last_recovered = None if highest in states else highest
+        values[CHAIN_KEY] = Chain(ring.chain_ids[session_id], last_sent, last_recovered, number)
+    if any(link not in held_links for each in messages for link in each.links):
+        # Otherwise readers would wait for that message as long as they hear this node.
+        values[f"{OWN_KEY_PREFIX}{LOSS}"] = create_own_cell(MAX_CONVERTED_STAMP, None)
+    return values
+
+
+def _create_cursor(
+    ring: RingConverter, state: SenderState, delivered_links: list[Link], is_repeater: bool
+) -> Cursor:
+    """All that precedes the old cursors is a gap, so a message is late unless the inbox has it."""
+    passed_links = sorted(
+        (link for link in state.cursors.items() if link[1]), key=ring.compute_max_stamp
+    )
+    cursor = Cursor(
+        dict(passed_links[-MAX_CURSOR_LIST_SIZE:]),
+        delivered_links=delivered_links[-MAX_CURSOR_LIST_SIZE:],
+    )
+    max_stamps = {ring.chain_ids[link[0]]: ring.compute_max_stamp(link) for link in passed_links}
+    for chain_id, max_stamp in max_stamps.items():
+        cursor.gaps.append(Gap(chain_id, 0, max(ring.last_numbers.values()), max_stamp))
+    if passed_links:
+        last = state.last_session
+        is_dated = last is not None and last.epoch > 0
+        last_links = [link for link in passed_links if last and link[0] == last.session_id]
+        cursor.tip = (last_links if is_dated and last_links else passed_links)[-1]
+        cursor.chain_id = ring.chain_ids[cursor.tip[0]]
+    # No notice is repeated, and no repeater makes the readers repeat theirs.
+    session_ids = sorted(ring.ranks, key=ring.ranks.__getitem__)[-MAX_CURSOR_LIST_SIZE:]
+    if session_ids and (state.has_reset or state.is_reset_due or is_repeater):
+        cursor.reset_sessions, cursor.due_reset_count = session_ids, int(state.is_reset_due)
+    return cursor
