@@ -33,7 +33,6 @@ def convert_mail(
         if isinstance(event, MessageDelivered):
             delivered_links[event.message_id.sender][event.message_id[1:]] = None
     receipt_ids = {key for _, key in old.list_values("entries/receipt/", tuple[int, MessageId])}
-    pending_ids = {key for _, key in old.list_values("pending-receipts/", tuple[int, MessageId])}
     pending_receipts = []
     for sender, old_ring in read_rings(old).items():
         ring, delivered = RingConverter(old_ring), delivered_links[sender]
@@ -65,10 +64,8 @@ def convert_mail(
             states |= {each[1:3]: WriteState.DELIVERED for each in receipts if each[1:3] in states}
             values |= _convert_outbox(ring, messages, states)
         else:
-            # In format 1 only the reader has a receipt on its disk.
-            pending_receipts += [
-                each for each in receipts if version == 1 or each[:3] in pending_ids
-            ]
+            # Its other holders drop a receipt if they lack the message, which names the recipient.
+            pending_receipts += [each for each in receipts if each.recipient == member.address]
             is_repeater = member.kind is NodeKind.REPEATER
             cursor = _create_cursor(ring, old_ring.state, list(delivered), is_repeater)
             values[f"{CURSOR_KEY_PREFIX}{sender}"] = cursor
