@@ -11,6 +11,7 @@ from cellmesh.node.writes import PositionWrite
 from cellmesh.protocol.access.duty import AirtimeBudget
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.core.clock import MILLISECOND_US
 from cellmesh.protocol.values import CellKind
 from cellmesh.scenario.model import Node, NodeKind, RadioConfig, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
@@ -43,10 +44,14 @@ def test_each_owner_has_one_report_slot_in_each_cycle_and_no_slots_overlap(netwo
 
 
 def test_clock_never_goes_back_and_resumes_from_its_stored_time(ana):
-    assert ana.clock.advance_to(900, now_us=100) == 800
-    assert ana.clock.advance_to(500, now_us=200) == 0
-    ana.clock.store_time(now_us=300)
-    assert ana.boot_successor().clock.offset_us == 1100
+    ana.wall_clock_error_s = None
+    clock, start_us = ana.state.clock, ana.mesh_us
+    assert clock.advance_to(start_us + 900, now_us=100) == 800
+    assert clock.advance_to(start_us + 500, now_us=200) == 0
+    ana.timeline.advance(1)
+    clock.store_time(ana.now_us)
+    ana.sync_effects()
+    assert 0 <= ana.restart().mesh_us - (start_us + 800 + SECOND_US) <= MILLISECOND_US
 
 
 def read_clocks_s(mesh):
@@ -61,10 +66,11 @@ def read_clocks_s(mesh):
 @pytest.mark.parametrize(
     ("disk_actions", "downtime_s"), [((), 1), ((), 200), (("wipe",), 1)], ids=str
 )
-def test_clocks_merge_after_a_partition(start_mesh, side, disk_actions, downtime_s):
-    """The clock of the side that restarts falls behind."""
+@pytest.mark.parametrize("has_wall_clock", [False, True])
+def test_clocks_merge_after_a_partition(start_mesh, side, disk_actions, downtime_s, has_wall_clock):
+    """Without a wall clock, the clock of the side that restarts falls behind."""
     mesh = start_mesh(("ana", "ben", "cho", "dee"), duration_s=1100)
-    for action in ("partition", "crash", *disk_actions):
+    for action in ("partition", "crash", *disk_actions, *["clock_unset"] * (not has_wall_clock)):
         mesh.apply_action(action, side)
     mesh.advance(downtime_s)
     mesh.apply_action("start", side)
@@ -75,7 +81,7 @@ def test_clocks_merge_after_a_partition(start_mesh, side, disk_actions, downtime
         copies[reader] = mesh.write_cell(sender, PositionWrite(45.003, -120.003))
     mesh.advance(50)
     clocks_s = read_clocks_s(mesh)
-    assert np.ptp(clocks_s) >= 0.99 * downtime_s
+    assert has_wall_clock or np.ptp(clocks_s) >= 0.99 * downtime_s
     mesh.apply_action("heal")
     mesh.advance(120)
     assert np.ptp(read_clocks_s(mesh)) < 0.002

@@ -4,33 +4,29 @@ import pytest
 
 from cellmesh.protocol.access.contention import WindowBackoff, WindowGrants
 from cellmesh.protocol.access.slots import SlotKind, get_slot_grid
-from cellmesh.protocol.gossip.acknowledgements import (
+from cellmesh.protocol.sync.acknowledgements import (
     PendingAcknowledgements,
-    list_acknowledged_entries,
+    list_acknowledged_records,
 )
-from cellmesh.protocol.wire.envelope import HeaderForm
 
 
 @pytest.mark.parametrize(
     ("held_numbers", "item_count"), [([1, 2, 3, 4, 5], 1), ([1, 2, 4, 5], 2), ([3], 1)], ids=str
 )
-def test_acknowledgements_cover_exactly_the_held_messages(
-    ana, ridge, network, held_numbers, item_count
-):
-    store = ana.state.store
-    messages = [store.get_message(ana.state.send_message(0, "#all", "text")) for _ in range(6)]
+def test_acknowledgements_cover_exactly_the_held_messages(ana, ridge, held_numbers, item_count):
+    messages = [ana.send_message("#all", "text") for _ in range(6)]
     held_messages = [message for message in messages if message.number in held_numbers]
-    ridge.merge_entries(*held_messages)
+    ridge.merge_records(*held_messages, messages[-1]._replace(body=None))
     pending = PendingAcknowledgements(ridge.state.store)
-    pending.demands = {message.key: 1 for message in messages}
-    slot = get_slot_grid(network).find_slot(SlotKind.TURN, 0)
-    body = ridge.envelope.create_body(HeaderForm.SHORT, slot)
+    for message in held_messages:
+        pending.add_record(message, 1)
+    body = ridge.create_body()
     pending.flush_items(body)
     assert len(body.items) == item_count
     assert set(held_messages) == {
-        entry
+        record
         for item in body.items
-        for entry in list_acknowledged_entries(store, item, ana.state.unacknowledged_entries)
+        for record in list_acknowledged_records(ana.state.store, item, messages)
     }
 
 

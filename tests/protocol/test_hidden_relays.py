@@ -100,14 +100,14 @@ def test_retries_to_a_one_way_parent_carry_the_route(monkeypatch):
     mesh.wait_until(lambda: backbone.route.parent in range(3), 300)
     monkeypatch.setattr(backbone, "choose_route", lambda _: None)
     monkeypatch.setattr(backbone, "needs_advertisement", lambda _: False)
-    item_types, envelope = [], mesh.get_node("far")._gossip._envelope
-    seal_frame = envelope.seal_frame
+    item_types, framer = [], mesh.get_node("far")._gossip._framer
+    create_transmission = framer.create_transmission
 
-    def record_frame(form, slot, body, message_ids):
-        item_types.append(set(map(type, body.items)))
-        return seal_frame(form, slot, body, message_ids)
+    def record_frame(frame, *arguments):
+        item_types.append(set(map(type, frame.body.items)))
+        return create_transmission(frame, *arguments)
 
-    monkeypatch.setattr(envelope, "seal_frame", record_frame)
+    monkeypatch.setattr(framer, "create_transmission", record_frame)
     mesh.apply_action("partition", ["far"])
     mesh.send_message("far", "base", "help")
     mesh.wait_until(lambda: any({Update, Route} <= each for each in item_types), 30)

@@ -4,11 +4,11 @@ from types import SimpleNamespace
 
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.context import SECOND_US
-from cellmesh.protocol.gossip.engine import Gossip
-from cellmesh.protocol.gossip.uplink import Uplink
-from cellmesh.protocol.gossip.vouching import Voucher
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+from cellmesh.protocol.sync.engine import Gossip
+from cellmesh.protocol.sync.uplink import Uplink
+from cellmesh.protocol.sync.vouching import Voucher
 from cellmesh.protocol.wire.envelope import LOW_SLOT_BITS
 from tests.support.frame_loss import drop_frames
 from tests.support.small_mesh import wait_for_non_relay
@@ -57,8 +57,8 @@ def test_relay_whose_turns_are_lost_keeps_its_subtree_alive(start_mesh, monkeypa
 
 def test_running_neighbour_is_vouched_for_before_absent_ones(ana):
     voucher, heard_us = (
-        Voucher(ana.context, ana.clock, ana.state.replica),
-        ana.state.replica.heard_us,
+        Voucher(ana.context, ana.state.clock, ana.state.presence),
+        ana.state.presence.heard_us,
     )
     for address, (relayed_s, heard_s) in enumerate([(60, 240)] * 5 + [(240, 780)], 1):
         heard_us[address] = relayed_s * SECOND_US

@@ -21,7 +21,7 @@ MAX_TIMER_COUNT_PER_INSTANT = 1000
 
 def get_clock_offset_us(node):
     """Return a `CellNode`'s mesh time minus its monotonic time."""
-    return node._state._clock.offset_us
+    return node._state.clock.offset_us
 
 
 class DetachedNode:
