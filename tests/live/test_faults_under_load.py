@@ -83,6 +83,10 @@ def plant_defect(index, kind):
         index.reads[reader, "poll"].append(replace(poll, views=views))
 
     if kind == "older_version_shown":
+        first = next(each.result for each in index.writes[view.name, "display_name"] if each.result)
+        assert first.version != view.display_name.version
+        show_display_name(version=first.version, value=first.value)
+    elif kind == "version_number_decreased":
         show_display_name(version=replace(view.display_name.version, epoch=-1))
     elif kind in ("unwritten_value", "version_with_two_values"):
         show_display_name(value="forged")
@@ -117,7 +121,7 @@ def test_promises_hold_under_signals_and_each_check_can_fail(tmp_path):
         *("older_version_shown", "unwritten_value", "version_with_two_values"),
         *("confirmed_write_lost", "sent_message_lost", "inbox_entry_lost", "message_duplicated"),
         *("message_not_sent", "gap_within_ring", "receipt_without_delivery", "not_converged"),
-        "final_state_missing",
+        *("final_state_missing", "version_number_decreased"),
     ):
         findings, _ = check_record(plant_defect(copy.deepcopy(index), kind))
         assert kind in {finding.kind for finding in findings}

@@ -100,7 +100,7 @@ def test_equal_scenarios_get_different_keys_and_sessions(tmp_path):
     for name in ("first", "second"):
         with LiveMesh(tmp_path / name) as mesh, mesh.connect("ana") as ana:
             keys = json.loads((mesh.data_directory / "keys.json").read_text())
-            values |= {keys["network"]["key"], ana.set_status("ready").version.session_id}
+            values |= {keys["network"]["key"], ana.send_message("#all", "ready").message_id}
     assert len(values) == 4
 
 

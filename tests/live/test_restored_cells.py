@@ -2,9 +2,11 @@
 
 import shutil
 
+import msgspec
 import pytest
 
 from cellmesh.live.cell_mirror import CellMirror
+from cellmesh.protocol.core.owner import OwnCell
 from tests.support.live_mesh import (
     TIMEOUT_S,
     LiveMesh,
@@ -14,7 +16,7 @@ from tests.support.live_mesh import (
     wait_until,
 )
 
-RECORDS = {"write/3": b"need help"}
+RECORDS = {"own/3": msgspec.msgpack.encode(OwnCell(1000, "need help", 1000, True, None))}
 
 
 def read_cells(mesh, reader="ana"):
@@ -109,15 +111,15 @@ def test_mirror_of_a_deleted_database_replaces_no_write(tmp_path):
 
 
 def test_damaged_mirror_gives_no_record(tmp_path):
+    CellMirror(tmp_path / "0", "id", {}).write_records(RECORDS | {"cells/1/3": b"other"})
     mirror, path = CellMirror(tmp_path / "0", "id", {}), tmp_path / "0.cell-mirror"
-    mirror.write_records(RECORDS | {"entries/session/1": b"other"})
-    expected, contents = {"mirror/write/3": b"need help"}, path.read_bytes()
-    assert mirror.read_records() == expected
+    contents = path.read_bytes()
+    assert mirror.recover_records() == RECORDS
     for index in range(contents.index(b"format_version")):
         flipped = contents[:index] + bytes([contents[index] ^ 1]) + contents[index + 1 :]
         for damaged in flipped, contents[:index]:
             path.write_bytes(damaged)
-            assert mirror.read_records() in ({}, expected)
+            assert mirror.recover_records() in ({}, RECORDS)
 
 
 @pytest.mark.xfail(

@@ -63,13 +63,17 @@ class CellStates:
         if len(writes) > MAX_WRITE_COUNT:
             self._set_write(cell, next(iter(writes)), None)
 
-    def record_acknowledgement(self, copy: CellCopy) -> None:
+    def record_acknowledgement(self, copy: CellCopy) -> Version | None:
+        """Return the version that the write's request returned, if that was pending until now."""
         cell, version = CELL_NAMES[copy.kind], get_version(copy)
-        if (index := self._find_index(cell, version)) is not None:
-            write = self._writes[cell][index]
-            count = write.versions.index(version) + 1
-            write.acknowledged_count = max(write.acknowledged_count, count)
+        if (index := self._find_index(cell, version)) is None:
+            return None
+        write = self._writes[cell][index]
+        previous_count, count = write.acknowledged_count, write.versions.index(version) + 1
+        if count > previous_count:
+            write.acknowledged_count = count
             self._set_write(cell, index, write)
+        return None if previous_count else write.versions[0]
 
     def is_current(self, copy: CellCopy) -> bool:
         current = next(reversed(self._writes[CELL_NAMES[copy.kind]].values()), None)

@@ -320,8 +320,10 @@ class NodeApi:
                     self._notify_owners([copy.owner])
                     self._notify_write(self._cell_states.describe_write(copy))
                 case events.CellAcknowledged(copy):
-                    self._cell_states.record_acknowledgement(copy)
+                    first_version = self._cell_states.record_acknowledgement(copy)
                     write = self._cell_states.describe_write(copy)
+                    if first_version not in (None, write.version):
+                        self._notify_replaced_write(replace(write, version=first_version))
                     if self._cell_states.is_current(copy):
                         self._notify_write(write)
                     else:

@@ -43,6 +43,14 @@ class Cursor(msgspec.Struct, array_like=True):
     due_reset_count: int = 0  # The last so many have no notice, since the inbox has no message.
     receipt_link: Link | None = None  # The first direct message that the next receipt may cover.
     is_forked: bool = False  # No delivery since a fork is proven to be the newest.
+    tip_stamp: int = (
+        0  # Negative if `tip` is converted. Its number then counts in its session only.
+    )
+
+    def precedes_tip(self, message: Message) -> bool:
+        """The links of converted messages are incomplete, so one can pass after a later one."""
+        is_earlier = self.tip is not None and message.stamp < min(0, self.tip_stamp)
+        return is_earlier and self.chain_id == message.chain_id
 
 
 class Hole(NamedTuple):
@@ -145,7 +153,7 @@ class Inbox:
             return number
         if session_id in cursor.passed_numbers:
             return cursor.passed_numbers[session_id] + 1
-        is_continued = cursor.tip is not None and cursor.chain_id == hole.message.chain_id
+        is_continued = cursor.tip_stamp >= 0 and cursor.chain_id == hole.message.chain_id
         return cursor.tip[1] + 1 if cursor.tip and is_continued and cursor.tip[1] < number else 1
 
     def skip_hole(self, hole: Hole, now_us: int) -> None:
@@ -212,7 +220,10 @@ class Inbox:
         return (
             cursor.tip is not None
             and message.session_id not in cursor.passed_numbers
-            and (cursor.chain_id != message.chain_id or cursor.tip[1] >= number)
+            and (
+                cursor.chain_id != message.chain_id
+                or (cursor.tip[1] >= number and cursor.tip_stamp >= 0)
+            )
         )
 
     def _pass_message(
@@ -238,27 +249,18 @@ class Inbox:
             if self._store.get_created_us(message) >= self._delivered_us.get(message.owner, 0):
                 cursor.is_forked = False  # It was sent after all that the inbox has.
             is_order_unknown = cursor.is_forked and bool(cursor.delivered_links)
-            is_late = not cursor.is_forked and self._precedes_tip(cursor, message)
+            is_late = not cursor.is_forked and cursor.precedes_tip(message)
             self._deliver_message(cursor, message, text, is_late, is_order_unknown, now_us)
         self._move_tip(cursor, message.link, message)
         return True
-
-    def _precedes_tip(self, cursor: Cursor, message: Message) -> bool:
-        """The links of converted messages are incomplete, so one can pass after a later one."""
-        tip = cursor.tip and self._store.rings[message.owner].get(cursor.tip)
-        return (
-            tip is not None
-            and tip.chain_id == message.chain_id
-            and message.stamp < min(0, tip.stamp)
-        )
 
     def _move_tip(self, cursor: Cursor, link: Link, message: Message) -> None:
         numbers = cursor.passed_numbers
         numbers[link[0]] = max(link[1], numbers.pop(link[0], 0))
         if len(numbers) > MAX_CURSOR_LIST_SIZE:
             del numbers[next(iter(numbers))]
-        if not self._precedes_tip(cursor, message):
-            cursor.tip, cursor.chain_id = link, message.chain_id
+        if not cursor.precedes_tip(message):
+            cursor.tip, cursor.chain_id, cursor.tip_stamp = link, message.chain_id, message.stamp
         self._store_cursor(message.owner)
 
     def _cross_fork(self, cursor: Cursor, message: Message) -> None:

@@ -129,6 +129,7 @@ def _create_cursor(
         last_links = [link for link in passed_links if last and link[0] == last.session_id]
         cursor.tip = (last_links if is_dated and last_links else passed_links)[-1]
         cursor.chain_id = ring.chain_ids[cursor.tip[0]]
+        cursor.tip_stamp = ring.compute_max_stamp(cursor.tip)
     # No notice is repeated, and no repeater makes the readers repeat theirs.
     session_ids = sorted(ring.ranks, key=ring.ranks.__getitem__)[-MAX_CURSOR_LIST_SIZE:]
     if session_ids and (state.has_reset or state.is_reset_due or is_repeater):
