@@ -357,7 +357,7 @@ class Repair:
             self._awaited_topics.add(topic)
         if repeats and not differences:
             self._topics_due_us[topic] = now_us + PUSH_ROUNDS * self._grid.round_us
-        differences += repeats
+        differences[:] = sorted(differences + repeats, reverse=True)
         if not differences:
             del self._differences[topic], self._topics_due_us[topic]
         elif topic in ROW_TOPICS and not self.is_relay:
