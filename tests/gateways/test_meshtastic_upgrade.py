@@ -32,8 +32,9 @@ def test_upgrade_and_restore_keep_the_packet_ids(tmp_path, release):
             open_client(gateway) as client,
         ):
             client.read_handshake()
-            for key in keys:
-                assert client.read_packet(PortNum.TEXT_MESSAGE_APP).id == zlib.crc32(key.encode())
             packets = iter(lambda: client.read_packet(PortNum.TEXT_MESSAGE_APP), None)
+            packets = (each for each in packets if b"cho is silent" not in each.decoded.payload)
+            for key in keys:
+                assert next(packets).id == zlib.crc32(key.encode())
             packet = next(each for each in packets if each.decoded.payload.endswith(b"mayday"))
     assert packet.id == zlib.crc32(message.message_id.encode())

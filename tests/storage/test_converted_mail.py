@@ -220,3 +220,37 @@ def test_disk_loss_before_the_upgrade_gives_one_reset_notice(flags, expected):
         values["entries/session/0"] = create_session(2, 2, 78)
     ana = Core("ana", create_format_5_values({2: ["#all"]}, history_ids={2: 78}))
     assert Core("ben", values, [(1, 1)]).merge_records(*ana.list_messages()) == expected
+
+
+def test_order_across_four_sessions_survives_a_holder_that_knows_less():
+    sessions = {1: ["#all", "ben"], 2: ["cho"], 3: ["dee"], 4: ["#all"]}
+    _, direct, _, third, last = Core("ana", create_format_5_values(sessions)).list_messages()
+    held_links = {(1, 1), (2, 1)}
+    copies = Core("cho", create_format_5_values(sessions, None, held_links)).list_messages()
+    ben = Core("ben")
+    assert ben.merge_records(*copies, third, last) == ["1.1"]
+    assert ben.merge_records(direct) == ["1.2", "4.1"]
+
+
+def test_order_in_which_a_holder_discovered_the_sessions_does_not_count():
+    values = create_format_1_values({1: ["ben"], 2: ["ben"], 3: ["ben"]}, has_headers=True)
+    ana, (first, second, third) = Core("ana", values), values["streams/0"]
+    del values["entry/0/3/2"]
+    values["streams/0"] = [first, (*third[:-1], None), second]
+    assert ana.merge_records(*Core("ridge", values).list_messages()) == []
+    assert Core("ben").merge_records(*ana.list_messages()[::-1]) == ["1.1", "2.2", "3.2"]
+
+
+def test_links_of_two_holders_that_form_a_cycle_end_in_a_gap_notice():
+    first, second = Core("ana", create_format_1_values({1: ["ben"], 2: ["ben"]})).list_messages()
+    ben = Core("ben")
+    assert ben.merge_records(second, first._replace(links=(second.link,))) == []
+    assert ben.wait_out_of_range() == ["gap 0-1", "1.1 (late)", "2.1"]
+
+
+def test_message_to_others_that_a_delivered_message_names_is_not_awaited():
+    sessions = {1: ["#all", "cho"], 2: ["dee", "#crew", "#all"]}
+    values = create_format_5_values(sessions, {1: 1, 2: 2}, {(1, 1), (2, 2)})
+    last = Core("ana", create_format_5_values(sessions)).list_messages()[-1]
+    assert (1, 2) in last.links
+    assert Core("ben", values, [(1, 1), (2, 2)]).merge_records(last) == ["2.3"]

@@ -144,6 +144,9 @@ class Inbox:
                 elif link not in visited:
                     visited.add(link)
                     messages.append(ring[link])
+        if blocked and not holes:  # Two holders have linked converted messages in a cycle.
+            last = max((ring[link] for link in visited), key=_get_rank)
+            holes.append(Hole(last, self._list_awaited_links(cursor, last)[0]))
         return sorted(holes, key=lambda hole: (hole.message.rank, hole.link[1]))
 
     def find_hole_start(self, hole: Hole) -> int:
@@ -248,8 +251,11 @@ class Inbox:
         if text is not None and message.link not in cursor.delivered_links:
             if self._store.get_created_us(message) >= self._delivered_us.get(message.owner, 0):
                 cursor.is_forked = False  # It was sent after all that the inbox has.
-            is_order_unknown = cursor.is_forked and bool(cursor.delivered_links)
-            is_late = not cursor.is_forked and cursor.precedes_tip(message)
+            is_late = cursor.precedes_tip(message) and any(
+                each.stamp > message.stamp and each.link in cursor.delivered_links
+                for each in self._store.rings[message.owner].values()
+            )
+            is_order_unknown = not is_late and cursor.is_forked and bool(cursor.delivered_links)
             self._deliver_message(cursor, message, text, is_late, is_order_unknown, now_us)
         self._move_tip(cursor, message.link, message)
         return True

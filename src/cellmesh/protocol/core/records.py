@@ -28,7 +28,7 @@ KIND_COUNT = 9
 SESSION_ID_BITS = 32
 CHAIN_ID_BITS = 12
 TEXT_HASH_BITS = 20
-MAX_LINK_COUNT = 2
+MAX_LINK_COUNT = 7  # A new message has at most 2. A converted one may name more sessions.
 SITE_UNIT_M = 500  # Repeaters stand kilometres apart.
 SECOND_MS = 1_000
 # The epoch of a converted cell, whose stamp is negative. It is above every epoch of a session.

@@ -35,7 +35,7 @@ def convert_mail(
     receipt_ids = {key for _, key in old.list_values("entries/receipt/", tuple[int, MessageId])}
     pending_receipts = []
     for sender, old_ring in read_rings(old).items():
-        ring, delivered = RingConverter(old_ring), delivered_links[sender]
+        ring, delivered = RingConverter(old_ring, sender == member.address), delivered_links[sender]
         states = _read_sent_states(old, version, ring) if sender == member.address else {}
         messages = [
             each
@@ -113,21 +113,27 @@ def _create_cursor(
     ring: RingConverter, state: SenderState, delivered_links: list[Link], is_repeater: bool
 ) -> Cursor:
     """All that precedes the old cursors is a gap, so a message is late unless the inbox has it."""
-    passed_links = sorted(
-        (link for link in state.cursors.items() if link[1]), key=ring.compute_max_stamp
-    )
+    passed_links = [link for link in state.cursors.items() if link[1]]  # Oldest first.
     cursor = Cursor(
         dict(passed_links[-MAX_CURSOR_LIST_SIZE:]),
         delivered_links=delivered_links[-MAX_CURSOR_LIST_SIZE:],
     )
-    max_stamps = {ring.chain_ids[link[0]]: ring.compute_max_stamp(link) for link in passed_links}
+    if not (state.has_reset or state.is_reset_due):
+        # Cursors omit the messages to others, which later messages name again.
+        passed_ids = set(delivered_links)
+        links = (link for each in ring.messages if each.link in passed_ids for link in each.links)
+        for session_id, number in links:
+            cursor.passed_numbers[session_id] = max(
+                number, cursor.passed_numbers.get(session_id, 0)
+            )
+    max_stamps = dict(
+        sorted((ring.chain_ids[link[0]], ring.compute_max_stamp(link)) for link in passed_links)
+    )
     for chain_id, max_stamp in max_stamps.items():
         cursor.gaps.append(Gap(chain_id, 0, max(ring.last_numbers.values()), max_stamp))
     if passed_links:
-        last = state.last_session
-        is_dated = last is not None and last.epoch > 0
-        last_links = [link for link in passed_links if last and link[0] == last.session_id]
-        cursor.tip = (last_links if is_dated and last_links else passed_links)[-1]
+        last_id = state.last_session and state.last_session.session_id
+        cursor.tip = next((link for link in passed_links if link[0] == last_id), passed_links[-1])
         cursor.chain_id = ring.chain_ids[cursor.tip[0]]
         cursor.tip_stamp = ring.compute_max_stamp(cursor.tip)
     # No notice is repeated, and no repeater makes the readers repeat theirs.

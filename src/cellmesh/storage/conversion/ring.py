@@ -1,8 +1,8 @@
 """The stamps, chain ids and links of one sender's old messages.
 
 Old messages count from 1 in each session, and none names the last message of the session before.
-A holder supplies that link from what it knows. The more it knows, the higher the stamp, so the
-sender's copy supersedes the others.
+A holder supplies that link from what it knows. The more it knows, the higher the stamp, and the
+sender's copy supersedes all others.
 """
 
 import contextlib
@@ -14,6 +14,7 @@ from itertools import pairwise
 from cellmesh.protocol.core.records import (
     CHAIN_ID_BITS,
     CONVERTED_STAMP_OFFSET,
+    MAX_LINK_COUNT,
     SESSION_ID_BITS,
     Link,
     Message,
@@ -30,12 +31,11 @@ from cellmesh.storage.conversion.old_records import (
 )
 
 FORMAT_1_RANK_COUNT = 1 << 10  # The sessions of later formats follow, by epoch.
-MAX_RANK = (1 << 14) - 1
+RANK_BITS = 14
 RANK_SHIFT = 34  # The rank is the leading part of a stamp.
 NOT_FIRST_FLAG = 1 << RANK_SHIFT - 1  # Of a message that is not the first of its session.
-MAX_RANK_DISTANCE = (1 << 6) - 1
-NUMBER_BITS = 19
-TIE_BREAK_BITS = 7
+NUMBER_BITS = 13  # Of the predecessor, in the stamp of a session's first message.
+TIE_BREAK_BITS = 5
 
 
 @dataclass
@@ -64,9 +64,10 @@ def read_rings(old: OldRecords) -> dict[int, OldRing]:
     for key, (recipient, body) in old.map_values("entry/", tuple[int, bytes]).items():
         sender, session_id, number = map(int, key.split("/"))
         ring = rings[sender]
-        has_header = any(each.session_id == session_id and each.header for each in ring.streams)
-        is_first = number == (2 if has_header else 1)
-        links = () if is_first else (RecipientLink(sender, session_id, number - 1),)
+        header = next((each.header for each in ring.streams if each.session_id == session_id), None)
+        is_first = number == (2 if header else 1)
+        predecessors = _read_header(header)[::-1] if is_first else [(session_id, number - 1)]
+        links = tuple(RecipientLink(sender, *link) for link in predecessors)
         session = Session(sender, 0, session_id, FORMAT_1_HISTORY_ID)
         ring.messages.append(old_records.Message(session, number, recipient, links, body))
     heard_sessions = old.list_values("heard-sessions/", list[Session])
@@ -76,13 +77,11 @@ def read_rings(old: OldRecords) -> dict[int, OldRing]:
     return rings
 
 
-def _list_header_sessions(header: bytes | None) -> list[int]:
-    """Return the ids of the earlier streams that `header` names."""
-    reader, session_ids = BitReader(header or b""), []
-    for _ in range(reader.read_unsigned(1) if header else 0):
-        session_ids.append(reader.read_bits(SESSION_ID_BITS))
-        reader.read_unsigned(1)  # Its entry count, which its own record has too.
-    return session_ids
+def _read_header(header: bytes | None) -> list[Link]:
+    """Return the last entries of the earlier streams that `header` names, oldest first."""
+    reader = BitReader(header or b"")
+    count = reader.read_unsigned(1) if header else 0
+    return [(reader.read_bits(SESSION_ID_BITS), reader.read_unsigned(1)) for _ in range(count)]
 
 
 def _compute_depths(graph: dict[int, set[int]]) -> dict[int, int]:
@@ -93,43 +92,52 @@ def _compute_depths(graph: dict[int, set[int]]) -> dict[int, int]:
     return depths
 
 
-def _rank_format_1_sessions(ring: OldRing, later_ids: set[int]) -> dict[int, int]:
-    """They have no epoch. Headers and links order them, and so does the order of the cursors."""
+def _rank_format_1_sessions(ring: OldRing, later_ids: set[int], is_own: bool) -> dict[int, int]:
+    """They have no epoch. Only their sender knows their whole order; others get lower ranks.
+
+    Another holder lists the sessions whose header it lacks in the order of their discovery.
+    """
     stored_ids = [each for each in ring.state.cursors if each not in later_ids]
     graph = defaultdict[int, set[int]](set, {each: set() for each in stored_ids})
     for stream in ring.streams:
-        graph[stream.session_id].update(_list_header_sessions(stream.header))
+        session_ids = [*(link[0] for link in _read_header(stream.header)), stream.session_id]
+        for earlier_id, later_id in pairwise(session_ids):
+            graph[later_id].add(earlier_id)
     for message in ring.messages:
         if not message.session.epoch:
-            session_id = message.session.session_id
-            graph[session_id].update({link.session_id for link in message.links} - {session_id})
-    depths = {each: index for index, each in enumerate(graph)}
+            owner, session_id = message.session.owner, message.session.session_id
+            held_ids = {link.session_id for link in message.links if link.recipient != owner}
+            graph[session_id].update(held_ids - {session_id})
+    depths = dict.fromkeys(set(graph).union(*graph.values()), 0)
     with contextlib.suppress(CycleError):  # Holders may disagree on the order across a lost disk.
         depths = _compute_depths(graph)
-        for earlier_id, later_id in pairwise(stored_ids):
+        for earlier_id, later_id in pairwise(stored_ids) if is_own else ():
             graph[later_id].add(earlier_id)
         depths = _compute_depths(graph)
     return {each: min(depth, FORMAT_1_RANK_COUNT - 1) for each, depth in depths.items()}
 
 
 class RingConverter:
-    def __init__(self, ring: OldRing) -> None:
+    def __init__(self, ring: OldRing, is_own: bool) -> None:
+        self._is_own = is_own
         last_session = ring.state.last_session
         sessions = {each.session_id: each for each in (*ring.sessions, last_session) if each}
         sessions |= {each.session.session_id: each.session for each in ring.messages}
         later_sessions = {key: each for key, each in sessions.items() if each.epoch}
-        self.ranks = _rank_format_1_sessions(ring, set(later_sessions))  # By session id.
+        self.ranks = _rank_format_1_sessions(ring, set(later_sessions), is_own)  # By session id.
         self.chain_ids = dict.fromkeys(self.ranks, FORMAT_1_HISTORY_ID)
         for session_id, session in later_sessions.items():
-            self.ranks[session_id] = min(FORMAT_1_RANK_COUNT + session.epoch, MAX_RANK)
+            self.ranks[session_id] = min(FORMAT_1_RANK_COUNT + session.epoch, (1 << RANK_BITS) - 1)
             self.chain_ids[session_id] = session.history_id % (1 << CHAIN_ID_BITS)
         known_links = [
             *ring.state.cursors.items(),
-            *(each[:2] for each in ring.streams if each.entry_count > 1 or not each.header),
+            *(each[:2] for each in ring.streams),
             *((each.session.session_id, each.number) for each in ring.messages),
             *(link[1:] for each in ring.messages for link in each.links),
         ]
-        self.last_numbers = dict(sorted(link for link in known_links if link[1]))  # By session id.
+        headers = {(each.session_id, 1) for each in ring.streams if each.header}
+        known_links = [link for link in known_links if link[1] and link not in headers]
+        self.last_numbers = dict(sorted(known_links))  # By session id.
         self.messages = sorted(map(self._convert_message, ring.messages), key=lambda m: m.rank)
 
     def compute_max_stamp(self, link: Link) -> int:
@@ -140,17 +148,21 @@ class RingConverter:
         return (self.ranks[session_id] << RANK_SHIFT | offset) - CONVERTED_STAMP_OFFSET
 
     def _convert_message(self, old: old_records.Message) -> Message:
+        """Of the old links, keep the highest to each session. Its readers then follow the rest."""
         session_id, number = old.session.session_id, old.number
-        previous = max((link.number for link in old.links if link[1] == session_id), default=0)
-        links = [link[1:] for link in old.links if link[1] != session_id][:1]
-        stamp = self.compute_max_stamp((session_id, number))
+        numbers: dict[int, int] = {}  # By session id, newest first.
+        for link in old.links:
+            numbers[link.session_id] = max(link.number, numbers.get(link.session_id, 0))
+        previous = numbers.pop(session_id, 0)
         if not old.session.epoch:  # Its holders have different links. Number 1 may be a header.
-            previous, links = (0 if number <= 2 and not previous else number - 1), []
-        if previous:
-            links.insert(0, (session_id, previous))
+            previous, numbers = (0 if number <= 2 and not previous else number - 1), {}
         is_first = number == 1 or not (previous or old.session.epoch)
+        stamp = self.compute_max_stamp((session_id, number))
+        predecessor = (session_id, previous) if previous else None
         if is_first:
-            stamp, links = self._link_first_message(session_id, links)
+            stamp, predecessor = self._link_first_message(old)
+        if predecessor:
+            numbers.pop(predecessor[0], None)
         return Message(
             old.session.owner,
             session_id,
@@ -159,25 +171,27 @@ class RingConverter:
             self.chain_ids[session_id],
             old.recipient,
             0 if is_first else number - previous - 1,
-            tuple(links),
+            tuple(filter(None, (predecessor, *numbers.items())))[:MAX_LINK_COUNT],
             old.body,
         )
 
-    def _link_first_message(self, session_id: int, links: list[Link]) -> tuple[int, list[Link]]:
-        """Return the stamp and the links. `links` has the newest message that shares a reader."""
-        rank, chain_id = self.ranks[session_id], self.chain_ids[session_id]
-        earlier_ids = [
-            each
-            for each in self.last_numbers
-            if self.chain_ids.get(each) == chain_id and self.ranks[each] < rank
-        ]
+    def _link_first_message(self, old: old_records.Message) -> tuple[int, Link | None]:
+        """Return its stamp, and the last known message of the preceding session."""
+        session_id, ranks = old.session.session_id, self.ranks
+        if old.session.epoch or self._is_own:
+            earlier_ids = [
+                each
+                for each in sorted(self.last_numbers, key=lambda key: -ranks.get(key, 0))
+                if self.chain_ids.get(each) == self.chain_ids[session_id]
+                and ranks[each] < ranks[session_id]
+            ]
+        else:
+            earlier_ids = [link[1] for link in old.links if link[1] in self.last_numbers]
+        offset = int(self._is_own)
         if not earlier_ids:
-            return self._compute_stamp(session_id, 0), links
-        previous_id = max(earlier_ids, key=lambda each: (self.ranks[each], each))
-        number = self.last_numbers[previous_id]
-        links = [link for link in links if link[0] not in earlier_ids]
-        offset = max(0, MAX_RANK_DISTANCE - (rank - self.ranks[previous_id]))
+            return self._compute_stamp(session_id, offset * NOT_FIRST_FLAG // 2), None
+        previous_id, number = earlier_ids[0], self.last_numbers[earlier_ids[0]]
+        offset = offset << RANK_BITS | ranks.get(previous_id, 0)
         offset = offset << NUMBER_BITS | min(number, (1 << NUMBER_BITS) - 1)
         offset = offset << TIE_BREAK_BITS | previous_id % (1 << TIE_BREAK_BITS)
-        stamp = self._compute_stamp(session_id, offset << 1 | (not links))
-        return stamp, [(previous_id, number), *links]
+        return self._compute_stamp(session_id, offset), (previous_id, number)
