@@ -47,7 +47,8 @@ class RecordReceiver:
                 return
             record = whole
         created_us = DISTANT_PAST_US if mesh_us < 0 else mesh_us - state.clock.offset_us
-        if origin.is_turn:
+        held = state.store.get_record(record.key)
+        if origin.is_turn and (held is None or held.order <= record.order):
             self._note_echo(record, now_us)
         is_new = state.merge_record(record, created_us, now_us)
         self.spread_changes(now_us)
