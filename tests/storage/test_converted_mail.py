@@ -45,7 +45,7 @@ def test_message_states_survive_the_conversion_and_the_next_boot():
         ana = Core("ana", values)
         for boot in (ana, ana.boot_successor()):
             assert [boot.state.get_message_state(MessageId(0, 1, n)) for n in (1, 2, 3)] == states
-            assert list(boot.state.unacknowledged) == [(0, 1, 3)]
+            assert list(boot.state.unacknowledged) == [(0, LOSS), (0, 1, 3)]
 
 
 @pytest.mark.parametrize("seed", range(5))

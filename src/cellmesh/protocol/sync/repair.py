@@ -206,6 +206,8 @@ class Repair:
         ring = sorted(self._state.store.rings[message.owner].values(), key=lambda each: each.rank)
         if is_ring_ahead(ring[-1], message):
             ring = ring[-1:]
+        elif ring[0].stamp < 0:
+            return  # Relays keep requesting what converted links name; readers have a timeout.
         elif len(ring) < RING_SIZE or len({(each.chain_id, each.number) for each in ring}) == (
             ring[-1].number - ring[0].number + 1
         ) == len(ring):

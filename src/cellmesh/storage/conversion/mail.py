@@ -20,8 +20,6 @@ from cellmesh.storage.conversion.old_records import OldRecords, RecipientLink, S
 from cellmesh.storage.conversion.ring import RingConverter, read_rings
 from cellmesh.storage.store import InboxEvent
 
-MAX_CONVERTED_STAMP = -1
-
 
 def convert_mail(
     old: OldRecords, version: int, inbox: Iterable[InboxEvent], provisioning: Provisioning
@@ -103,9 +101,8 @@ def _convert_outbox(
         session_id, number = last_sent or highest
         last_recovered = None if highest in states else highest
         values[CHAIN_KEY] = Chain(ring.chain_ids[session_id], last_sent, last_recovered, number)
-    if any(link not in held_links for each in messages for link in each.links):
-        # Otherwise readers would wait for that message as long as they hear this node.
-        values[f"{OWN_KEY_PREFIX}{LOSS}"] = create_own_cell(MAX_CONVERTED_STAMP, None)
+        # Old links can name evicted messages, for which no reader should await this node.
+        values[f"{OWN_KEY_PREFIX}{LOSS}"] = create_own_cell(messages[-1].stamp, None)
     return values
 
 
