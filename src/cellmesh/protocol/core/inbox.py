@@ -43,6 +43,14 @@ class Cursor(msgspec.Struct, array_like=True):
     due_reset_count: int = 0  # The last so many have no notice, since the inbox has no message.
     receipt_link: Link | None = None  # The first direct message that the next receipt may cover.
     is_forked: bool = False  # No delivery since a fork is proven to be the newest.
+    tip_stamp: int = (
+        0  # Negative if `tip` is converted. Its number then counts in its session only.
+    )
+
+    def precedes_tip(self, message: Message) -> bool:
+        """The links of converted messages are incomplete, so one can pass after a later one."""
+        is_earlier = self.tip is not None and message.stamp < min(0, self.tip_stamp)
+        return is_earlier and self.chain_id == message.chain_id
 
 
 class Hole(NamedTuple):
@@ -50,6 +58,11 @@ class Hole(NamedTuple):
 
     message: Message
     link: Link
+
+    @property
+    def max_stamp(self) -> int:
+        """Converted messages repeat their numbers, so only the stamp sets `message` apart."""
+        return self.message.stamp - (self.message.stamp < 0 and self.link != self.message.link)
 
 
 def _append_bounded(elements: list[Any], element: Any) -> None:
@@ -131,6 +144,9 @@ class Inbox:
                 elif link not in visited:
                     visited.add(link)
                     messages.append(ring[link])
+        if blocked and not holes:  # Two holders have linked converted messages in a cycle.
+            last = max((ring[link] for link in visited), key=_get_rank)
+            holes.append(Hole(last, self._list_awaited_links(cursor, last)[0]))
         return sorted(holes, key=lambda hole: (hole.message.rank, hole.link[1]))
 
     def find_hole_start(self, hole: Hole) -> int:
@@ -140,7 +156,7 @@ class Inbox:
             return number
         if session_id in cursor.passed_numbers:
             return cursor.passed_numbers[session_id] + 1
-        is_continued = cursor.tip is not None and cursor.chain_id == hole.message.chain_id
+        is_continued = cursor.tip_stamp >= 0 and cursor.chain_id == hole.message.chain_id
         return cursor.tip[1] + 1 if cursor.tip and is_continued and cursor.tip[1] < number else 1
 
     def skip_hole(self, hole: Hole, now_us: int) -> None:
@@ -164,8 +180,10 @@ class Inbox:
                 number,
             )
         )
-        _append_bounded(cursor.gaps, Gap(message.chain_id, first_number - 1, number, message.stamp))
-        self._move_tip(sender, cursor, hole.link, message.chain_id)
+        _append_bounded(
+            cursor.gaps, Gap(message.chain_id, first_number - 1, number, hole.max_stamp)
+        )
+        self._move_tip(cursor, hole.link, message)
         self.advance_cursor(sender, now_us)
 
     def _get_cursor(self, sender: int) -> Cursor:
@@ -205,7 +223,10 @@ class Inbox:
         return (
             cursor.tip is not None
             and message.session_id not in cursor.passed_numbers
-            and (cursor.chain_id != message.chain_id or cursor.tip[1] >= number)
+            and (
+                cursor.chain_id != message.chain_id
+                or (cursor.tip[1] >= number and cursor.tip_stamp >= 0)
+            )
         )
 
     def _pass_message(
@@ -221,7 +242,7 @@ class Inbox:
         if not self._follows_tip(cursor, message) or any(
             each.session_id != message.session_id
             and (
-                each.stamp < message.stamp
+                0 <= each.stamp < message.stamp
                 or (not message.links and each.chain_id != message.chain_id)
             )
             for each in blocked
@@ -230,21 +251,28 @@ class Inbox:
         if text is not None and message.link not in cursor.delivered_links:
             if self._store.get_created_us(message) >= self._delivered_us.get(message.owner, 0):
                 cursor.is_forked = False  # It was sent after all that the inbox has.
-            is_order_unknown = cursor.is_forked and bool(cursor.delivered_links)
-            self._deliver_message(cursor, message, text, False, is_order_unknown, now_us)
-        self._move_tip(message.owner, cursor, message.link, message.chain_id)
+            is_late = cursor.precedes_tip(message) and any(
+                each.stamp > message.stamp and each.link in cursor.delivered_links
+                for each in self._store.rings[message.owner].values()
+            )
+            is_order_unknown = not is_late and cursor.is_forked and bool(cursor.delivered_links)
+            self._deliver_message(cursor, message, text, is_late, is_order_unknown, now_us)
+        self._move_tip(cursor, message.link, message)
         return True
 
-    def _move_tip(self, sender: int, cursor: Cursor, link: Link, chain_id: int) -> None:
+    def _move_tip(self, cursor: Cursor, link: Link, message: Message) -> None:
         numbers = cursor.passed_numbers
         numbers[link[0]] = max(link[1], numbers.pop(link[0], 0))
         if len(numbers) > MAX_CURSOR_LIST_SIZE:
             del numbers[next(iter(numbers))]
-        cursor.tip, cursor.chain_id = link, chain_id
-        self._store_cursor(sender)
+        if not cursor.precedes_tip(message):
+            cursor.tip, cursor.chain_id, cursor.tip_stamp = link, message.chain_id, message.stamp
+        self._store_cursor(message.owner)
 
     def _cross_fork(self, cursor: Cursor, message: Message) -> None:
         """A return to a branch, or to one below the last notice, is no further fork."""
+        if message.stamp < 0 and (cursor.tip is None or message.chain_id == cursor.chain_id):
+            return  # Of a converted message, only the chain id proves a lost disk.
         fork, session_id = self._store.cells[FORK][message.owner], message.session_id
         is_noticed = session_id in cursor.passed_numbers or (
             cursor.is_forked and fork is not None and fork.stamp >= message.stamp
