@@ -15,7 +15,7 @@ from audit.attach import Attachment
 from audit.checks.final_states import check_final_states
 from audit.checks.index import RecordIndex
 from audit.report import check_record
-from cellmesh.client.model import InboxGap
+from cellmesh.client.model import CellWrite, InboxGap
 from tests.support.live_mesh import RADIOS, REPEATER, LiveMesh, wait_until
 
 NODE_NAMES = (REPEATER, *RADIOS)
@@ -82,8 +82,13 @@ def plant_defect(index, kind):
         views = [replace(view, display_name=replace(view.display_name, **fields))]
         index.reads[reader, "poll"].append(replace(poll, views=views))
 
-    if kind == "older_version_shown":
+    if kind == "version_number_decreased":
         show_display_name(version=replace(view.display_name.version, epoch=-1))
+    elif kind == "older_version_shown":  # Its owner reported it first, whatever its numbers.
+        version = replace(view.display_name.version, sequence=2**40)
+        write = CellWrite("display_name", view.display_name.value, version, "pending")
+        index.cell_updates.append((view.name, -1.0, write))
+        show_display_name(version=version)
     elif kind in ("unwritten_value", "version_with_two_values"):
         show_display_name(value="forged")
     elif kind == "confirmed_write_lost":
@@ -117,7 +122,7 @@ def test_promises_hold_under_signals_and_each_check_can_fail(tmp_path):
         *("older_version_shown", "unwritten_value", "version_with_two_values"),
         *("confirmed_write_lost", "sent_message_lost", "inbox_entry_lost", "message_duplicated"),
         *("message_not_sent", "gap_within_ring", "receipt_without_delivery", "not_converged"),
-        "final_state_missing",
+        *("final_state_missing", "version_number_decreased"),
     ):
         findings, _ = check_record(plant_defect(copy.deepcopy(index), kind))
         assert kind in {finding.kind for finding in findings}
