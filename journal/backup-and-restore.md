@@ -30,6 +30,7 @@ everything, sets the marker `restoring`, and moves the old files to `replaced-N`
 |---|---|
 | `recovery-log` | It guesses nothing. It rebuilds a damaged database without loss, and users' copies of running nodes open only through it. |
 | `ADDRESS.cell-mirror` | `restore` could take the later own cells from the database that it replaces, but not if that one is lost or was replaced with `cp`. The audit and the tests of restored cells do both. `restore` leaves the file in place, which now also covers a whole mesh. |
+| `ADDRESS.inbox-checkpoint` | It changes `inbox_id` [after a restore with `cp`](inbox-identity.md). |
 | `ADDRESS.inbox-watermark` | It no longer changes. An upgrade takes the reused cursors from it, and it [identifies backups that name no mesh](bug-foreign-backup.md). |
 
 **Wrong guess:** that a clock ahead of the inbox makes a cursor unique. The test with a stopped clock gave a wiped disk the same first cursor.

@@ -37,9 +37,17 @@ Three uses of the old numbering are kept. A small `after_cursor` is a count of e
 The commands do not count past the entries of the earlier release: such a number may be a stored cursor of a lost disk, and a repeated entry
 does less harm than a skipped one.
 
-**Cost.** After a restore with `cp`, `inbox_id` no longer changes. A stale cursor is refused all the same, and `boot_ids` lacks every
-boot after the copy, but the loss of an idempotency key within the boot of the copy shows only if the node has written a cell since.
-See [backups](backup-and-restore.md).
+**Wrong guess:** that `inbox_id` need not change after a restore with `cp`, which was the documented procedure. A client that waited for the change
+was refused for ever, and one that retried a send after the restore of a running node's copy sent it twice without a warning.
+
+| Option | Result |
+|---|---|
+| Change `inbox_id` when a client presents a lost cursor | That client is refused first, and a mistyped cursor makes all others read again. A retry presents nothing but its key. Rejected. |
+| `ADDRESS.inbox-checkpoint`, with the newest shown cursor and keyed message | Exact for the restore of one node. **Built.** |
+| The inode number of `nodes/` in that file | Exact for the documented `mv DIR OLD && cp -a BACKUP DIR`, and reads no file time. **Built.** |
+
+What remains is a rollback of all files that keeps that inode number. The node then has the same input as after a power loss at the time of the
+copy, and a request carries nothing that it could miss. Cursors cover that case, and so does `boot_ids` unless the copy is from the boot of the send.
 
 ## The reset notice is a `gap`
 

@@ -21,6 +21,8 @@ from tests.support.gateways import read_page_radios, run_gateway
 from tests.support.live_mesh import REPEATER, TIMEOUT_S, LiveMesh, wait_until
 
 ARCHIVE_PATHS = sorted((Path(__file__).parent / "fixtures").glob("*.tar.xz"))
+# An extracted archive is a copy, which gets a new `inbox_id` where its markers show that.
+RELEASES_WITH_COPY_MARKERS = {"beee6b0", "9b6f197", "f06650b"}
 RELEASE_PATHS = [
     ARCHIVE_PATHS[0].with_name(f"{name}.tar.xz") for name in ("dd29bf4", "5bce3e4", "f06650b")
 ]
@@ -98,11 +100,12 @@ def assert_new_entries(mesh, stored_states, reader, sender, expected):
         assert read_new_entries(node, stored_states[reader], sender) == expected, reader
 
 
-def test_inboxes_sent_messages_and_own_cells_are_unchanged(resumed_mesh, stored_states):
+def test_inboxes_sent_messages_and_own_cells_are_unchanged(request, resumed_mesh, stored_states):
+    is_copy_noticed = request.node.callspec.id in RELEASES_WITH_COPY_MARKERS
     for name in list_radios(stored_states):
         stored = stored_states[name]
         with resumed_mesh.connect(name) as node:
-            assert node.get_info().inbox_id == stored["inbox_id"]
+            assert (node.get_info().inbox_id != stored["inbox_id"]) == is_copy_noticed
             inbox = convert_to_json(node.read_inbox())[: len(stored["inbox"])]
             for item, expected in zip(inbox, stored["inbox"], strict=True):
                 assert item == ADDED_MESSAGE_FIELDS | {"ordinal": expected["cursor"]} | expected

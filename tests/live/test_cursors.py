@@ -108,7 +108,7 @@ def test_cursors_that_the_earlier_release_refused_stay_refused(tmp_path):
 def test_database_that_was_restored_before_the_upgrade_changes_its_inbox_id(tmp_path):
     path = extract_release(tmp_path, "f06650b") / "2.inbox-watermark"
     watermark = json.loads(path.read_text())
-    path.write_text(json.dumps(watermark | {"cursor": 90}))
+    path.write_text(json.dumps(watermark | {"cursor": 90, "marker": None}))
     with boot_store(path.with_name("2")) as store:
         assert store.settings.inbox_id != watermark["inbox_id"]
         assert store.settings.max_reused_cursor == 90
@@ -143,6 +143,8 @@ def test_upgrade_survives_a_kill_at_any_commit_or_sync(tmp_path, release):
         upgrade_store(directory)
 
     nodes_directory = extract_release(tmp_path, release)
+    for path in nodes_directory.glob("*.inbox-watermark"):  # A marker would reveal each copy.
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"marker": None}))
     mesh = load_mesh(DataDirectory(nodes_directory.parent), MeshRequest(None, None, {}, None))
     expected = upgrade_store(shutil.copytree(nodes_directory, tmp_path / "uninterrupted") / "2")
     assert expected[-1] == len(expected[1]) > 0

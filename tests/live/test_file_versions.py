@@ -64,6 +64,7 @@ def test_lead_of_format_1_is_kept_and_upgraded(tmp_path):
     ("file_name", "open_file", "error_type"),
     [
         ("0.inbox-watermark", read_upgraded_inbox_id, StoreError),
+        ("0.inbox-checkpoint", lambda directory: read_inbox_id(directory / "0"), StoreError),
         ("0.cell-mirror", lambda directory: read_inbox_id(directory / "0"), StoreError),
         (LEAD_NAME, launch_wall_clock, InputError),
         (

@@ -33,6 +33,7 @@ def test_restore_is_detected_and_restart_is_not(live_mesh, tmp_path, relative_pa
     live_mesh.start()
     restored_id, newest_item = deliver_message(live_mesh, "after the restore")
     assert newest_item.cursor >= lost_item.cursor
+    assert restored_id != first_id
     live_mesh.restart()
     with live_mesh.connect("ben") as ben:
         assert ben.get_info().inbox_id == restored_id

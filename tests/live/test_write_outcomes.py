@@ -283,28 +283,48 @@ def test_cursor_alone_is_accepted_for_an_entry_from_after_a_copy(live_mesh, tmp_
     assert line.endswith("unread")
 
 
-def test_restore_that_loses_an_idempotency_key_loses_its_boot_id(live_mesh, tmp_path):
+def test_restore_that_loses_an_idempotency_key_changes_the_inbox_id(live_mesh, tmp_path):
     create_backup(live_mesh, tmp_path / "backup")
     with live_mesh.connect("ana") as ana:
-        boot_id = ana.get_info().boot_ids[-1]
+        info = ana.get_info()
         ana.send_message("ben", "pull back", idempotency_key="order 1")
     restore_backup(live_mesh, tmp_path / "backup")
     with live_mesh.connect("ana") as ana:
-        assert ana.list_sent_messages() or boot_id not in ana.get_info().boot_ids
+        assert ana.list_sent_messages() or ana.get_info().inbox_id != info.inbox_id
+        assert ana.list_sent_messages() or info.boot_ids[-1] not in ana.get_info().boot_ids
 
 
-def test_restore_of_one_node_that_loses_a_key_loses_its_boot_id(live_mesh, tmp_path):
+@pytest.mark.parametrize("lost_key", ["order 2", None])
+def test_restore_of_one_node_changes_the_inbox_id_if_it_loses_a_key(live_mesh, tmp_path, lost_key):
     with live_mesh.connect("ana") as ana:
+        inbox_id = ana.get_info().inbox_id
         ana.send_message("ben", "advance", idempotency_key="order 1")
     with (
         restore_node_afterwards(live_mesh, "ana", tmp_path / "backup"),
         live_mesh.connect("ana") as ana,
     ):
         boot_id = ana.get_info().boot_ids[-1]
-        ana.send_message("ben", "pull back", idempotency_key="order 2")
+        assert ana.get_info().inbox_id == inbox_id
+        ana.send_message("ben", "pull back", idempotency_key=lost_key)
     with live_mesh.connect("ana") as ana:
         assert len(ana.list_sent_messages()) == 1
         assert boot_id not in ana.get_info().boot_ids
+        assert (ana.get_info().inbox_id != inbox_id) == bool(lost_key)
+
+
+def test_copy_from_the_boot_of_a_lost_key_changes_the_inbox_id(live_mesh, tmp_path):
+    with live_mesh.connect("ana") as ana:
+        info = ana.get_info()
+        directory = live_mesh.data_directory / "nodes" / str(info.address)
+        shutil.copytree(directory, tmp_path / "backup")
+        ana.send_message("ben", "pull back", idempotency_key="order 1")
+    live_mesh.run_drill("kill", "ana")
+    shutil.rmtree(directory)
+    shutil.copytree(tmp_path / "backup", directory)
+    live_mesh.run_drill("start", "ana")
+    with live_mesh.connect("ana") as ana:
+        assert ana.list_sent_messages() == []
+        assert ana.get_info().inbox_id != info.inbox_id
 
 
 def test_received_at_that_is_not_finite_does_not_bypass_the_cursor_checks(live_mesh):

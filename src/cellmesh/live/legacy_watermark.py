@@ -15,6 +15,14 @@ from cellmesh.versioned_json import decode_versioned_json
 FORMAT_VERSION = 1
 
 
+class _CopyMarker(msgspec.Struct, frozen=True):
+    """The empty file `ADDRESS.copy-marker-INDEX`."""
+
+    index: int
+    change_time_ns: int
+    file_id: tuple[int, int, int] | None = None  # Starts with its inode number.
+
+
 class Watermark(msgspec.Struct, frozen=True):
     inbox_id: str
     cursor: int = 0
@@ -22,6 +30,7 @@ class Watermark(msgspec.Struct, frozen=True):
     max_reused_cursor: int = 0  # See `NodeInfo`.
     restored_cursor: int | None = None
     keyed_message_id: str | None = None  # Of the newest sent message with an idempotency key.
+    marker: _CopyMarker | None = None
     format_version: int = FORMAT_VERSION
 
     def matches_inbox(self, store: Store, inbox_id: str) -> bool:
@@ -29,6 +38,17 @@ class Watermark(msgspec.Struct, frozen=True):
         entries = store.read_inbox(self.cursor - 1, 1) if self.cursor else []
         received_at = entries[0].wall_clock_s if entries else None
         return (inbox_id, received_at) == (self.inbox_id, self.received_at)
+
+    def is_copy(self, store_directory: Path) -> bool:
+        """Return whether the marker is known to be another file than the one that was written."""
+        if (marker := self.marker) is None:
+            return False
+        path = store_directory.with_name(f"{store_directory.name}.copy-marker-{marker.index}")
+        if not path.exists():
+            return True
+        if marker.file_id is None:
+            return path.stat().st_ctime_ns != marker.change_time_ns
+        return path.stat().st_ino != marker.file_id[0]
 
 
 def get_watermark_path(store_directory: Path) -> Path:

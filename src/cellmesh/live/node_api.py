@@ -158,6 +158,7 @@ class NodeApi:
         return self._host.node, self._host.clock.to_monotonic_us(time_us)
 
     def _get_info(self, node: MeshNode, now_us: int) -> NodeInfo:
+        self._store.write_checkpoint()
         return NodeInfo(
             api_version=API_VERSION,
             address=self._member.address,
@@ -206,6 +207,7 @@ class NodeApi:
         return count_read_entries(self._store, request.after_cursor or 0, request.after_received_at)
 
     def _read_inbox(self, start_index: int, limit: int) -> list[InboxItem]:
+        self._store.write_checkpoint()
         items = map(views.convert_inbox_entry, self._store.read_inbox(start_index, limit))
         # The protocol stores a placeholder for a walk-in whose name it has not heard yet.
         names = self._manifest.node_names

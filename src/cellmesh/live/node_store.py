@@ -12,6 +12,7 @@ import msgspec
 from cellmesh.client.model import MAX_SENT_MESSAGE_COUNT, CellName, MessageState, SentMessage
 from cellmesh.live.cell_mirror import CellMirror
 from cellmesh.live.cursors import allocate_cursor, read_cursor
+from cellmesh.live.inbox_checkpoint import InboxCheckpoint
 from cellmesh.live.legacy_watermark import Watermark, create_watermark, read_watermark
 from cellmesh.live.messages import WriteId
 from cellmesh.protocol.effects import StoreRecord
@@ -70,6 +71,9 @@ class NodeStore(SqliteStore):
     client_status_time_us: int  # The mesh time of the latest status that a client has set.
     _sent_indexes: dict[str, int]
     _last_allocated_cursor: int
+    _keyed_message_id: str | None = None  # Of the newest synced message with an idempotency key.
+    _has_new_message = False
+    _checkpoint: InboxCheckpoint
     _cell_mirror: CellMirror
 
     def __init__(
@@ -115,13 +119,14 @@ class NodeStore(SqliteStore):
                 message = msgspec.json.decode(value, type=SentMessage)
                 self.sent_messages[message.message_id] = message
                 self._sent_indexes[message.message_id] = int(key.removeprefix(_SENT_PREFIX))
+        self._checkpoint = InboxCheckpoint(self, self._directory)
         if is_new:
             self.settings.max_sequential_cursor = 0
-        elif self.settings.max_sequential_cursor is None:
-            is_restored |= not self._upgrade_inbox()
-        if is_restored:
-            _logger.warning("%s was restored; its inbox_id changes", self._directory)
+        elif not self._is_inbox_intact() or is_restored:
+            _logger.warning("%s was restored or copied; its inbox_id changes", self._directory)
             self.settings.inbox_id = _Settings().inbox_id
+        self._keyed_message_id = self._find_keyed_message_id()
+        self.write_checkpoint()  # First, because an upgraded database without one is a copy.
         self._write_value(_SETTINGS_KEY, self.settings)
         self.sync()
         with self._translate_errors():
@@ -144,6 +149,18 @@ class NodeStore(SqliteStore):
         The stamp is that of the input, at which `age_us` holds, even if the process stalled since.
         """
         super().write(records, inbox_events, time.time() - self._measure_lateness_s(wall_clock_s))
+
+    def sync(self) -> None:
+        super().sync()
+        if self._has_new_message:
+            self._has_new_message = False
+            if (message_id := self._find_keyed_message_id()) != self._keyed_message_id:
+                self._keyed_message_id = message_id
+                self.write_checkpoint()
+
+    def write_checkpoint(self) -> None:
+        """Call before any client is shown an entry or a cursor."""
+        self._checkpoint.write_file(self.settings.inbox_id, self._keyed_message_id)
 
     def read_newest_cursor(self) -> int:
         return read_cursor(self, self.get_inbox_size())
@@ -177,6 +194,7 @@ class NodeStore(SqliteStore):
         message = msgspec.structs.replace(message, idempotency_key=self.next_idempotency_key)
         self._sent_indexes[message.message_id] = next(reversed(self._sent_indexes.values()), 0) + 1
         self._write_sent_message(message)
+        self._has_new_message = True
         if len(self.sent_messages) > MAX_SENT_MESSAGE_COUNT:
             oldest_id = next(iter(self.sent_messages))
             self.write([StoreRecord(self._get_sent_key(oldest_id), None)])
@@ -216,6 +234,17 @@ class NodeStore(SqliteStore):
         self._last_allocated_cursor = allocate_cursor(self._last_allocated_cursor)
         return self._last_allocated_cursor
 
+    def _find_keyed_message_id(self) -> str | None:
+        messages = reversed(self.sent_messages.values())
+        return next((m.message_id for m in messages if m.idempotency_key), None)
+
+    def _is_inbox_intact(self) -> bool:
+        """Also upgrade the inbox of an earlier release, which wrote no checkpoint."""
+        is_intact = self._checkpoint.matches_store(self.settings.inbox_id, self.sent_messages)
+        if self.settings.max_sequential_cursor is not None:
+            return is_intact
+        return self._upgrade_inbox() and (is_intact or not self._checkpoint.is_stored())
+
     def _upgrade_inbox(self) -> bool:
         """Return whether it has each entry and idempotency key that the earlier release showed."""
         settings = self.settings
@@ -228,7 +257,8 @@ class NodeStore(SqliteStore):
         settings.restored_cursor = watermark.restored_cursor
         if not has_entries:
             settings.max_reused_cursor = max(watermark.max_reused_cursor, watermark.cursor)
-        return has_entries and watermark.keyed_message_id in (None, *self.sent_messages)
+        has_keys = watermark.keyed_message_id in (None, *self.sent_messages)
+        return has_entries and has_keys and not watermark.is_copy(self._directory)
 
     def _write_sent_message(self, message: SentMessage) -> None:
         self.sent_messages[message.message_id] = message
