@@ -225,3 +225,19 @@ def test_gap_notice_from_number_0_covers_the_numbers_that_a_session_continues(
     history.deliver(1, 30, later)
     history.add_action(40, "heal")
     assert history.check().summary["safety_violation_counts"] == expected
+
+
+@pytest.mark.parametrize("disk_action", ["wipe", "restore"])
+def test_version_that_names_an_earlier_session_never_follows(history, disk_action):
+    """An opaque version may: it wins by the wall clock, or is the later write."""
+    history.has_opaque_versions = False
+    restored = history.write(0, 10, "restored")
+    history.apply(0, 11, "snapshot")
+    lost = history.write(0, 12, "lost")
+    history.restart(0, 20, disk_action, 1, -21)
+    is_wiped = disk_action == "wipe"
+    history.show(
+        1, 31, history.write(0, 30, "new") if is_wiped else history.republish(restored, 30)
+    )
+    history.show(1, 60, lost)
+    assert [each.kind for each in history.check().violations] == ["old_session_preferred"]

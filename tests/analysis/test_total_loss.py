@@ -6,6 +6,7 @@ import pytest
 
 from cellmesh.analysis.history.recorder import ChannelRecorder, create_part_sink
 from cellmesh.scenario.model import ChannelConfig, to_microseconds
+from tests.analysis.test_gone_checks import is_tested_pair
 
 
 def list_kinds(history, losses, gone_s):
@@ -17,7 +18,7 @@ def list_kinds(history, losses, gone_s):
     for time_s, probability in losses.items():
         recorder.record_action(to_microseconds(time_s), "loss", (), str(probability))
     recorder.flush()
-    return [each.kind for each in history.check().violations if each.node == "node-1"]
+    return [each.kind for each in history.check().violations if is_tested_pair(each)]
 
 
 @pytest.mark.parametrize(

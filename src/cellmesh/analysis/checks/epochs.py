@@ -1,4 +1,4 @@
-"""What the numbers in a history claim about order. No version is ranked by them.
+"""What the numbers in a history claim about order. No write is ranked by them.
 
 A session's epoch rises on one disk. A version's fields are opaque unless its `session_id` names a
 session of its owner, as in the histories of earlier releases. It then has that session's epoch.
@@ -70,6 +70,11 @@ class ShownEpochIndex:
         orders = np.full(len(versions.cells), -1)
         orders[ranks] = np.unique(epochs, return_inverse=True)[1]
         self._orders: Integers = orders[versions.first_store_ranks]
+
+    def find_session_decreases(self, view: ReaderView, rows: Integers) -> list[tuple[int, int]]:
+        """Return (row, previous row) where a version names an earlier session or sequence."""
+        rows = rows[self._orders[view.ranks[rows]] >= 0]
+        return find_decreases(rows, self._run.versions.first_store_ranks[view.ranks[rows]])
 
     def find_decreases(self, view: ReaderView, rows: Integers) -> list[tuple[int, int]]:
         """Return (row, previous row) where a cell's epoch falls on one disk of the reader."""

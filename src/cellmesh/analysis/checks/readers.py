@@ -38,6 +38,10 @@ class ShownCopyChecker:
         for row, previous_row in self._find_earlier_stores(view, rows):
             kind = self._classify_regression(view.ranks[row], view.ranks[previous_row])
             findings.setdefault(row, (kind, previous_row))
+        for row, previous_row in self._epochs.find_session_decreases(view, rows):
+            if row not in findings or findings[row][0] is _EXEMPT:
+                kind = self._classify_regression(view.ranks[row], view.ranks[previous_row])
+                findings[row] = (kind, previous_row)
         for row, previous_row in self._epochs.find_decreases(view, rows):
             if row not in findings or findings[row][0] is _EXEMPT:
                 findings[row] = (ViolationKind.EPOCH_DECREASED, previous_row)
