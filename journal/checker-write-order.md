@@ -20,6 +20,7 @@ also passed a reader that never reported an owner gone, provided that it showed 
   With an unset clock, the earlier write wins only if the owner's present disk held it.
 - By the new order: a reader may go from a value that a restored owner stored again to the later write that the
   owner lost. The wall-clock rule also applies where the owner has not stored the earlier write again.
+  Both apply only to opaque versions: one that names an earlier session still never follows, as promise 1 states.
 - A reset notice may name a session of the lost disk, since a reader may know no other. It must follow the first boot after the loss.
 
 ## Wrong guesses
