@@ -6,12 +6,14 @@ other, so that needs a timeout, which runs only while no holder is in prospect.
 
 from typing import NamedTuple
 
-from cellmesh.protocol.context import DISTANT_PAST_US
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
 from cellmesh.protocol.core.inbox import Hole, Inbox
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US, Presence
 from cellmesh.protocol.core.records import LOSS, Link, Message
 from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.values import RING_SIZE
+
+REVIEW_INTERVAL_US = 10 * SECOND_US
 
 
 class MissingMessages(NamedTuple):
@@ -31,7 +33,8 @@ class GapPolicy:
         self._awaited_us: dict[int, dict[Link, int]] = {}  # By sender and hole: since when.
         self._lacked_us: dict[tuple[int, Link], int] = {}  # When a relay last lacked each too.
         self._reviewed_us = 0
-        self.prospect_us = 0  # The last sign that a holder has come, or that repair is under way.
+        self.repaired_us = 0  # When a frame last had an old message: some backlog is under repair.
+        self.next_review_us = NEVER_US
 
     def note_lacked_messages(self, missing: MissingMessages, now_us: int) -> None:
         for link in filter(missing.includes_link, self._awaited_us.get(missing.sender, ())):
@@ -41,12 +44,13 @@ class GapPolicy:
         """Return what the messages for this reader wait for, or with `needs_all`, any message."""
         inbox, ring = self._inbox, self._store.rings.get(sender, {})
         blocked = inbox.blocked_messages.get(sender, [])
-        min_number = max((each.number for each in blocked), default=0) - RING_SIZE + 1
+        max_number = max((each.number for each in blocked), default=0)
         links: set[Link] = set()
         for hole in inbox.list_holes([m for m in blocked if needs_all or inbox.is_addressed(m)]):
             if hole.link not in ring or hole.message.body is None:
                 session_id, number = hole.link
                 links.add(hole.link)
+                min_number = max(max_number, number) - RING_SIZE + 1
                 for lower in range(
                     number - 1, max(inbox.find_hole_start(hole), min_number) - 1, -1
                 ):
@@ -93,6 +97,7 @@ class GapPolicy:
                 inbox.skip_hole(hole, now_us)
             if hole:
                 self._awaited_us[sender] = since_us
+        self.next_review_us = now_us + REVIEW_INTERVAL_US if self._awaited_us else NEVER_US
         self._lacked_us = {
             key: each for key, each in self._lacked_us.items() if key[0] in self._awaited_us
         }
@@ -115,11 +120,13 @@ class GapPolicy:
         if now_us > max(since_us, heard_us) + GONE_TIMEOUT_US:
             return True  # No node is in range.
         is_sender_heard = presence.heard_us[sender] > now_us - min(2 * timeout_us, GONE_TIMEOUT_US)
-        if is_sender_heard and (loss is None or loss.stamp < hole.message.stamp):
+        is_own_send = not hole.is_recovered and (loss is None or loss.stamp < hole.message.stamp)
+        if is_sender_heard and is_own_send:
             return False  # The sender holds it, or will say that it has lost a disk.
         if hole.link == hole.message.link and hole.message.body is not None:
             return now_us > since_us + GONE_TIMEOUT_US  # It cannot be decrypted.
         # In a large mesh some node is always in prospect, so the extension has a limit.
-        prospect_us = min(max(self.prospect_us, presence.returned_us), since_us + GONE_TIMEOUT_US)
+        returns_us = (each for key, each in presence.returned_us.items() if key != sender)
+        prospect_us = min(max([self.repaired_us, *returns_us]), since_us + GONE_TIMEOUT_US)
         lacked_us = self._lacked_us.get((sender, hole.link), DISTANT_PAST_US)
         return now_us > max(since_us, prospect_us) + timeout_us and lacked_us > now_us - timeout_us

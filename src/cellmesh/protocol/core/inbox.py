@@ -23,12 +23,27 @@ MAX_CURSOR_LIST_SIZE = 2 * RING_SIZE  # The oldest element then concerns no mess
 
 
 class Gap(NamedTuple):
-    """The messages of a chain above `after_number`, up to `last_number` and `max_stamp`."""
+    """The numbers above `after_number`, up to `last_number`, that a notice has covered.
+
+    They are those of `session_id`, and those that earlier sessions of the chain had.
+    """
 
     chain_id: int
     after_number: int
     last_number: int
     max_stamp: int
+    session_id: int | None = None
+    next_session_id: int | None = None  # That of the message which waited for them.
+
+    def includes_message(self, message: Message) -> bool:
+        if message.session_id == self.session_id:
+            return self.after_number < message.number <= self.last_number
+        return (
+            message.session_id != self.next_session_id
+            and message.chain_id == self.chain_id
+            and self.after_number < message.number <= self.last_number
+            and message.stamp <= self.max_stamp
+        )
 
 
 class Cursor(msgspec.Struct, array_like=True):
@@ -40,12 +55,10 @@ class Cursor(msgspec.Struct, array_like=True):
     delivered_links: list[Link] = []
     gaps: list[Gap] = []
     reset_sessions: list[int] = []  # Those that revealed a fork.
-    due_reset_count: int = 0  # The last so many have no notice, since the inbox has no message.
+    is_reset_due: bool = False  # The last has no notice, since the inbox has no message.
     receipt_link: Link | None = None  # The first direct message that the next receipt may cover.
     is_forked: bool = False  # No delivery since a fork is proven to be the newest.
-    tip_stamp: int = (
-        0  # Negative if `tip` is converted. Its number then counts in its session only.
-    )
+    tip_stamp: int = 0  # Negative if `tip` is converted: its number counts in its session only.
 
     def precedes_tip(self, message: Message) -> bool:
         """The links of converted messages are incomplete, so one can pass after a later one."""
@@ -58,6 +71,11 @@ class Hole(NamedTuple):
 
     message: Message
     link: Link
+
+    @property
+    def is_recovered(self) -> bool:
+        """The sender has only heard of it, after a lost disk."""
+        return self.link in self.message.links[1:] and self.message.stamp >= 0
 
     @property
     def max_stamp(self) -> int:
@@ -99,7 +117,9 @@ class Inbox:
         return message.recipient in self.recipient_names
 
     def note_fork(self, fork: Cell) -> None:
-        self._add_reset(fork.owner, self._get_cursor(fork.owner), fork.value)
+        cursor = self._get_cursor(fork.owner)
+        if not (cursor.is_forked and fork.value in cursor.passed_numbers):
+            self._add_reset(fork.owner, cursor, fork.value)
 
     def advance_cursor(self, sender: int, now_us: int) -> None:
         """Pass, and deliver, each message of `sender` that can."""
@@ -167,7 +187,9 @@ class Inbox:
             self.find_hole_start(hole),
             cursor.passed_numbers.get(session_id),
         )
-        if passed_number is None and self._is_on_other_branch(cursor, message, number):
+        is_return = passed_number is not None and cursor.tip and cursor.tip[0] != session_id
+        is_unrelated = passed_number is None and self._is_on_other_branch(cursor, message, number)
+        if is_return or is_unrelated or hole.is_recovered:
             self._cross_fork(cursor, message)
         is_exact = passed_number is not None or hole.link == message.link
         self._flush_resets(sender, cursor)
@@ -181,7 +203,15 @@ class Inbox:
             )
         )
         _append_bounded(
-            cursor.gaps, Gap(message.chain_id, first_number - 1, number, hole.max_stamp)
+            cursor.gaps,
+            Gap(
+                message.chain_id,
+                first_number - 1,
+                number,
+                hole.max_stamp,
+                session_id,
+                message.session_id,
+            ),
         )
         self._move_tip(cursor, hole.link, message)
         self.advance_cursor(sender, now_us)
@@ -194,12 +224,7 @@ class Inbox:
         self._context.require_record(f"{CURSOR_KEY_PREFIX}{sender}", self._cursors[sender])
 
     def _is_in_gap(self, cursor: Cursor, message: Message) -> bool:
-        return any(
-            gap.chain_id == message.chain_id
-            and gap.after_number < message.number <= gap.last_number
-            and message.stamp <= gap.max_stamp
-            for gap in cursor.gaps
-        )
+        return any(gap.includes_message(message) for gap in cursor.gaps)
 
     def _list_awaited_links(self, cursor: Cursor, message: Message) -> list[Link]:
         """The skipped messages may be for any node that is not a reader of `message`."""
@@ -285,17 +310,16 @@ class Inbox:
     def _add_reset(self, sender: int, cursor: Cursor, session_id: int) -> None:
         if session_id not in cursor.reset_sessions:
             _append_bounded(cursor.reset_sessions, session_id)
-            cursor.due_reset_count += 1
+            cursor.is_reset_due = True
             if cursor.delivered_links or cursor.gaps:
                 self._flush_resets(sender, cursor)
             self._store_cursor(sender)
 
     def _flush_resets(self, sender: int, cursor: Cursor) -> None:
-        if cursor.due_reset_count:
-            for session_id in cursor.reset_sessions[-cursor.due_reset_count :]:
-                name = self._directory.get_name(sender)
-                self._context.emit_event(HistoryReset(sender, name, session_id))
-            cursor.due_reset_count = 0
+        if cursor.is_reset_due:
+            name = self._directory.get_name(sender)
+            self._context.emit_event(HistoryReset(sender, name, cursor.reset_sessions[-1]))
+            cursor.is_reset_due = False
 
     def _open_text(self, message: Message) -> str | None:
         """Return None while the body, or the key of a direct message's sender, is missing."""

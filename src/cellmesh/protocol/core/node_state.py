@@ -99,7 +99,7 @@ class NodeState:
 
     @property
     def next_review_us(self) -> int:
-        return self.presence.next_review_us
+        return min(self.presence.next_review_us, self._gaps.next_review_us)
 
     def is_live(self, address: int) -> bool:
         """Return whether the owner has recent evidence, and no end in force."""
@@ -162,6 +162,8 @@ class NodeState:
             mesh_us = (clock.boot_wall_us or 0) - WALL_MARGIN_US + now_us
         jump_us = clock.advance_to(mesh_us, now_us)
         if not was_set or jump_us > WALL_MARGIN_US:
+            self.presence.jumped_us = now_us if was_set else DISTANT_PAST_US
+            self.presence.lagging_offset_us = clock.offset_us - jump_us
             self._owner.note_clock(was_set)
             self._outbox.note_clock(now_us)
             self._update_unacknowledged()
@@ -171,9 +173,10 @@ class NodeState:
         """Take an accepted frame."""
         if self._contact_us == DISTANT_PAST_US:
             self._owner.note_contact()
+            self.presence.first_contact_us = now_us
         self._contact_us = now_us
         if self._boot_ids.get(sender) != boot_id:
-            self._boot_ids[sender], self._gaps.prospect_us = boot_id, now_us
+            self._boot_ids[sender], self.presence.returned_us[sender] = boot_id, now_us
         self.presence.note_alive((sender,), sent_us, now_us)
 
     def note_alive(self, addresses: Iterable[int], time_us: int, now_us: int) -> None:
@@ -204,7 +207,7 @@ class NodeState:
         if record.owner == self._context.address or (is_new and self._pending_receipts):
             self._update_unacknowledged()
         if isinstance(record, Message) and created_us < now_us - self.presence.catch_up_us:
-            self._gaps.prospect_us = now_us  # Some backlog is being repaired.
+            self._gaps.repaired_us = now_us
         return is_new
 
     def note_held_elsewhere(self, record: Record) -> None:
@@ -298,6 +301,8 @@ class NodeState:
         if sender == self._context.address:
             loss = self._owner.get_cell(LOSS)
             is_lost = self._outbox.merge_message(message, now_us)
+            if is_lost and (sent := self._outbox.find_unrelated_send(message)):
+                self._publish_record(Cell(sender, FORK, sent.stamp, sent.session_id))
             if is_lost and (loss is None or loss.stamp < message.stamp):
                 self._owner.has_lost_disk = True
                 self._owner.write_cell(LOSS, None, now_us, message.stamp)

@@ -137,6 +137,17 @@ class Outbox:
             self._trim_ring(merged)
         return not is_known
 
+    def find_unrelated_send(self, recovered: Message) -> Message | None:
+        """Return this disk's last message, if it was sent without knowledge of `recovered`."""
+        chain = self._chain
+        sent = self._ring.get(chain.last_sent) if chain.last_sent else None
+        if sent is None or chain.last_recovered != recovered.link:
+            return None
+        is_later = (
+            sent.session_id == self._context.session_id or sent.chain_id != recovered.chain_id
+        )
+        return sent if is_later else None
+
     def note_clock(self, now_us: int) -> None:
         """Stamp the messages that were sent before the clock was set."""
         for message in list(self._iterate_sent(WriteState.PENDING)):

@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 
-from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
 from cellmesh.protocol.core.clock import MILLISECOND_US, WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.records import (
     CLIENT_KINDS,
@@ -31,6 +31,8 @@ from cellmesh.protocol.effects import CellAcknowledged, CellStored
 
 OWN_KEY_PREFIX = "own/"
 UNSET_WALL_US = 0
+# A boot's time on the mesh clock can be this far before an earlier write, if all nodes were off.
+MAX_CLOCK_PAUSE_US = 120 * SECOND_US
 
 
 class OwnCell(msgspec.Struct, array_like=True):
@@ -170,8 +172,11 @@ class Owner:
         if wall_us == UNSET_WALL_US:
             return 0  # Nothing dates it, so the present disk wins.
         # Either wall clock may be wrong: the one at the write, or the one at this boot.
-        times_us = (wall_us - clock.offset_us, wall_us - (clock.boot_wall_us or 0))
-        return max((each for each in times_us if each < 0), default=0)
+        stamped_us = wall_us - WALL_MARGIN_US - clock.offset_us
+        times_us = [min(stamped_us, 0)] * (stamped_us < MAX_CLOCK_PAUSE_US)
+        if clock.boot_wall_us is not None and wall_us < clock.boot_wall_us:
+            times_us.append(wall_us - clock.boot_wall_us)
+        return max(times_us, default=0)
 
     def _restamp_cell(self, kind: int, stamp: int) -> None:
         own = msgspec.structs.replace(self._own[kind], stamp=stamp, is_pending=True)

@@ -8,8 +8,8 @@ than anything that this node showed before, whatever happened to its disk. Any o
 
 from collections.abc import Iterable, Sequence
 
-from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
-from cellmesh.protocol.core.clock import MILLISECOND_US, MeshClock
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US, NodeContext
+from cellmesh.protocol.core.clock import MILLISECOND_US, WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.directory import Directory
 from cellmesh.protocol.core.records import (
     CLIENT_KINDS,
@@ -59,7 +59,10 @@ class Presence:
         self._directory = directory
         self.catch_up_us = catch_up_us
         self.heard_us = [DISTANT_PAST_US] * MAX_NODE_COUNT
-        self.returned_us = 0  # When an owner was last heard after a silence of `catch_up_us`.
+        self.returned_us: dict[int, int] = {}  # When each owner last booted, or ended a silence.
+        self.first_contact_us = NEVER_US
+        self.jumped_us = DISTANT_PAST_US  # When this node last left a lagging clock.
+        self.lagging_offset_us = 0  # Of that clock.
         # By kind and owner: when the held version, or an earlier one, was the owner's newest.
         self._proofs_us = [[DISTANT_PAST_US] * MAX_NODE_COUNT for _ in CLIENT_KINDS]
         self._text_hashes = [0] * MAX_NODE_COUNT  # Of the full row that proves the telemetry.
@@ -94,7 +97,7 @@ class Presence:
     def merge_cell(self, cell: Cell, written_us: int, now_us: int) -> bool:
         """Take another owner's cell of a client kind, or its end; return whether it is new."""
         store, address, kind = self._store, cell.owner, cell.kind
-        if is_new := is_newer_cell(cell, store.cells[kind][address]):
+        if is_new := self._is_replacement(cell, now_us):
             self._set_cell(cell, written_us)
             store.store_cell(cell)
         elif cell == store.cells[kind][address]:
@@ -124,7 +127,7 @@ class Presence:
             if row == last_rows[row[0]] or row[0] == own_address:
                 continue
             address, form, tick, position, telemetry, text_hash, undated_kinds = row
-            last_rows[address] = row
+            last_rows[address] = row if now_us > self.jumped_us + self.catch_up_us else None
             time_us = tick * TICK_US - offset_us
             if time_us > heard_us[address]:
                 self._set_evidence(address, time_us, now_us)
@@ -142,7 +145,7 @@ class Presence:
                     written_us = DISTANT_PAST_US
                 if cell == held:
                     store.note_created(cell, written_us)
-                elif is_newer_cell(cell, held):
+                elif self._is_replacement(cell, now_us):
                     self._set_cell(cell, written_us)
                     new_cells.append(cell)
                     is_new = True
@@ -219,9 +222,20 @@ class Presence:
             is_reader_isolated=is_isolated,
         )
 
+    def _is_replacement(self, cell: Cell, now_us: int) -> bool:
+        """After a jump of the clock, owners raise the stamps that they made on the lagging one."""
+        if not is_newer_cell(cell, self._store.cells[cell.kind][cell.owner]):
+            return False
+        if now_us > self.jumped_us + self.catch_up_us:
+            return True
+        written_us = self._store.written_us[cell.kind][cell.owner] + self._clock.offset_us
+        stamp_us = cell.stamp * MILLISECOND_US
+        is_from_other_clock = stamp_us > now_us + self.lagging_offset_us + WALL_MARGIN_US
+        return not is_from_other_clock or stamp_us + TICK_US + WALL_MARGIN_US > written_us
+
     def _set_evidence(self, address: int, time_us: int, now_us: int) -> None:
         if time_us - self.heard_us[address] > self.catch_up_us:
-            self.returned_us = now_us
+            self.returned_us[address] = now_us
         self.heard_us[address] = time_us
         if address in self._overdue and time_us > now_us - self.catch_up_us:
             self._overdue.remove(address)  # Or a restart would continue its count.
@@ -253,14 +267,18 @@ class Presence:
         text_hash: int,
         time_us: int,
     ) -> bool:
-        """Return whether the proof is later than the held one."""
-        cells, proofs_us = self._store.cells, self._proofs_us
+        """Return whether it proves anything new."""
+        cells, proofs_us, is_new = self._store.cells, self._proofs_us, False
         if position == cells[POSITION][address] and time_us > proofs_us[POSITION][address]:
-            proofs_us[POSITION][address] = time_us
-        if telemetry != cells[TELEMETRY][address] or time_us <= proofs_us[TELEMETRY][address]:
-            return False
-        proofs_us[TELEMETRY][address], self._text_hashes[address] = time_us, text_hash
-        return True
+            proofs_us[POSITION][address], is_new = time_us, True
+        if telemetry == cells[TELEMETRY][address] and time_us >= proofs_us[TELEMETRY][address]:
+            # Of two rows of one tick, the one that names the held texts is the useful one.
+            if time_us > proofs_us[TELEMETRY][address] or (
+                text_hash != self._text_hashes[address] and self._has_texts(address, text_hash)
+            ):
+                proofs_us[TELEMETRY][address], self._text_hashes[address] = time_us, text_hash
+                is_new = True
+        return is_new
 
     def _has_texts(self, address: int, text_hash: int) -> bool:
         cells = self._store.cells
@@ -277,9 +295,11 @@ class Presence:
             return None
         if any((cell := cells[kind][address]) and cell.stamp > end.stamp for kind in CLIENT_KINDS):
             return None
+        return end if self.heard_us[address] <= self._get_end_us(end) + END_MARGIN_US else None
+
+    def _get_end_us(self, end: Cell) -> int:
         stamp_us = end.stamp * MILLISECOND_US - self._clock.offset_us
-        end_us = max(stamp_us, self._store.written_us[END][address])
-        return end if self.heard_us[address] <= end_us + END_MARGIN_US else None
+        return max(stamp_us, self._store.written_us[END][end.owner])
 
     def _review_owner(self, address: int, now_us: int) -> None:
         if self._directory.get_member(address) is None:
@@ -294,13 +314,15 @@ class Presence:
             if not self._has_texts(address, end.value[-1]):
                 ended_us += LAST_CELLS_TIMEOUT_US
             deadline_us = min(deadline_us, ended_us)
+        elif end is not None:
+            deadline_us = min(deadline_us, self.first_contact_us + self.catch_up_us)
         # The host reports copies before events, so a gone report ends what these effects show.
         is_live = is_live and OwnerGone(address) not in self._context.effects.events
         if is_live and (end is None or (address not in self._gone and heard_us >= 0)):
             self._is_live[address] = True
             if address in self._gone:
                 self._set_gone(address, False)
-            self._show_proven_cells(address, now_us)
+            self._show_proven_cells(address, end is not None, now_us)
         if now_us >= deadline_us or not is_live:
             self._is_live[address] = False
         if now_us >= deadline_us:
@@ -309,9 +331,11 @@ class Presence:
         elif address not in self._gone:
             self.next_review_us = min(self.next_review_us, deadline_us)
 
-    def _show_proven_cells(self, address: int, now_us: int) -> None:
+    def _show_proven_cells(self, address: int, is_ending: bool, now_us: int) -> None:
         proofs_us, mask = self._proofs_us, self._vouched_masks[address]
         since_us, effects = max(0, now_us - GONE_TIMEOUT_US), self._context.effects
+        if not is_ending and (end := self._store.cells[END][address]):  # It has booted again.
+            since_us = max(since_us, self._get_end_us(end) + SECOND_US)
         has_text_proof = (
             mask != ALL_KINDS_MASK
             and proofs_us[TELEMETRY][address] >= since_us

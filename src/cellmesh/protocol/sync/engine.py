@@ -13,7 +13,7 @@ from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_U
 from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import ROW_KINDS, SITE, is_newer_cell
-from cellmesh.protocol.core.rows import TICK_US, Row
+from cellmesh.protocol.core.rows import TICK_US, Form, Row
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame, Framer, OutgoingFrame
 from cellmesh.protocol.sync.liveness import Liveness
@@ -94,6 +94,7 @@ class Gossip:
         # A repeater starts a mesh of its own sooner than a radio does.
         listen_us = CLOCK_LEASE_ROUNDS * grid.round_us * (1 if context.is_repeater else 2)
         self._review_us = round(listen_us * context.rng.uniform(1, 2))
+        self._needs_lease = False  # For a row that only a turn of this radio can bring to a relay.
         self._listen_us, self._has_free_window = self._review_us, False
 
     def plan_slots(self, earliest_us: int, now_us: int) -> int:
@@ -305,7 +306,8 @@ class Gossip:
         if not self._clock.is_set:
             state.note_clock(None, now_us)
         self._review_us = now_us + round(grid.lap_us * context.rng.uniform(0.5, 1))
-        if self._window.has_backlog(now_us) and self._draw_lease(now_us):
+        needs_lease, self._needs_lease = self._needs_lease, False
+        if (needs_lease or self._window.has_backlog(now_us)) and self._draw_lease(now_us):
             self._backbone.renew_lease(now_us)
         self.uplink.review_parent(self._turn_us, now_us)
         self.uplink.review_evidence(now_us)
@@ -592,6 +594,8 @@ class Gossip:
         else:
             self.uplink.note_rows(rows, frame.slot, now_us)
         new_rows = state.merge_rows(rows, now_us)
+        if origin.is_turn and self.relay is None and self._offers.relay_count < MAX_SPARSE_COUNT:
+            self._needs_lease |= self._has_unshared_row(rows, origin.sender, now_us)
         if self._offers.has_records():
             for row in rows if origin.is_turn else new_rows:
                 for cell in filter(None, (row.position, row.telemetry)):
@@ -607,6 +611,18 @@ class Gossip:
             if not self.relay.queue.has_parallel_paths():
                 exposure *= SINGLE_PATH_EXPOSURE
             self.relay.rows.note_rows(rows, new_rows, exposure, now_us)
+
+    def _has_unshared_row(self, rows: tuple[Row, ...], sender: int, now_us: int) -> bool:
+        """Return whether the parent lacks a held row whose owner can no longer supply it."""
+        route, state = self._backbone.route, self._state
+        if route is None or route.parent != sender:
+            return False
+        since_us = now_us - LIVENESS_STEP_US - self.grid.cycle_us
+        return any(
+            state.get_row(row.address, Form.FIX, now_us).tick > row.tick + 1
+            for row in rows
+            if row.form is Form.FIX and 0 < state.presence.heard_us[row.address] < since_us
+        )
 
     def _return_lost_cells(self, row: Row, demand: float, now_us: int) -> None:
         """Take an owner's own row. A cell that is older than the held one is from an old disk."""

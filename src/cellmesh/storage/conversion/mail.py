@@ -136,5 +136,5 @@ def _create_cursor(
     # No notice is repeated, and no repeater makes the readers repeat theirs.
     session_ids = sorted(ring.ranks, key=ring.ranks.__getitem__)[-MAX_CURSOR_LIST_SIZE:]
     if session_ids and (state.has_reset or state.is_reset_due or is_repeater):
-        cursor.reset_sessions, cursor.due_reset_count = session_ids, int(state.is_reset_due)
+        cursor.reset_sessions, cursor.is_reset_due = session_ids, state.is_reset_due
     return cursor
