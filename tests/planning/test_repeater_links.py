@@ -4,6 +4,7 @@ import json
 import math
 from dataclasses import replace
 
+import numpy as np
 import pytest
 from click.testing import CliRunner
 
@@ -71,7 +72,11 @@ def test_ranking_combines_the_seeds():
 @pytest.mark.parametrize("height_m", [15, 900])
 def test_range_is_the_distance_at_which_a_link_ends(height_m):
     site = create_node("site", 0, height_m=height_m, power_dbm=-9)
-    [range_m] = Propagation(create_layout([site])).compute_ranges_m(100, 22)
+    distances_m = np.geomspace(100, 100_000, 5000)
+    margins_db = Propagation(create_layout([site])).compute_probe_margins_db(
+        0, create_node("probe", 0, height_m=100), np.stack([distances_m, 0 * distances_m])
+    )
+    range_m = distances_m[margins_db >= 3].max()
     radios = [create_node(str(share), share * range_m, height_m=100) for share in (0.99, 1.01)]
     links = Propagation(create_layout([site, *radios])).compute_links(0)
     assert links[0].tolist() == [False, True, False]

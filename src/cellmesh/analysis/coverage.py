@@ -1,6 +1,6 @@
 """Repeater coverage of a scenario, from its true links. No protocol runs and no event applies."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -129,12 +129,18 @@ class _Survey(NamedTuple):
     is_ever_cut_off: NDArray[np.bool_]  # [repeater, node]
 
 
-def _survey_links(scenario: Scenario, is_repeater: NDArray[np.bool_]) -> _Survey:
-    propagation = Propagation(scenario)
-    samples = []
-    for time_s in list_sample_times_s(scenario):
-        links = propagation.compute_links(to_microseconds(time_s))
-        samples.append((links[is_repeater] & ~is_repeater, *_analyse_graph(links, is_repeater)))
+def iterate_links(
+    scenario: Scenario, seeds: Sequence[int], times_s: Sequence[float]
+) -> Iterator[NDArray[np.bool_]]:
+    """Yield the links under each seed at each time. The seeds share one time's terrain paths."""
+    terrain_source = Propagation(scenario)
+    propagations = [Propagation(scenario.replace_seed(seed), terrain_source) for seed in seeds]
+    for time_s in times_s:
+        for propagation in propagations:
+            yield propagation.compute_links(to_microseconds(time_s))
+
+
+def _summarize_samples(samples: Sequence[tuple[NDArray[np.bool_], ...]]) -> _Survey:
     # The axes are [time, repeater, node], or [time, node].
     is_served, is_disconnected, is_cut_off = map(np.array, zip(*samples, strict=True))
     repeater_counts = is_served.sum(axis=1)
@@ -157,10 +163,12 @@ def compute_coverage(scenario: Scenario, seeds: Sequence[int] = ()) -> Coverage:
     names = [node.name for node in scenario.nodes]
     is_repeater = np.array([node.kind is NodeKind.REPEATER for node in scenario.nodes])
     repeaters = np.flatnonzero(is_repeater)
-    surveys = [
-        _survey_links(scenario.replace_seed(seed), is_repeater)
-        for seed in seeds or [scenario.settings.seed]
+    seeds = seeds or [scenario.settings.seed]
+    samples = [
+        (links[is_repeater] & ~is_repeater, *_analyse_graph(links, is_repeater))
+        for links in iterate_links(scenario, seeds, list_sample_times_s(scenario))
     ]
+    surveys = [_summarize_samples(samples[index :: len(seeds)]) for index in range(len(seeds))]
     repeater_counts = np.concatenate([survey.repeater_counts for survey in surveys])
     is_disconnected = np.concatenate([survey.is_disconnected for survey in surveys])
     served_counts = np.concatenate([survey.served_counts for survey in surveys])

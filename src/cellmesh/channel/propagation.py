@@ -2,7 +2,8 @@
 
 import math
 from collections.abc import Sequence
-from typing import NamedTuple
+from functools import cached_property
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,7 +17,10 @@ from cellmesh.channel.draws import (
     select_quantiles,
 )
 from cellmesh.channel.mobility import Mobility
-from cellmesh.scenario.model import Scenario
+from cellmesh.scenario.model import Node, Scenario
+
+if TYPE_CHECKING:
+    from cellmesh.channel.terrain_loss import TerrainLoss
 
 SPEED_OF_LIGHT_M_PER_US = 299.792458
 SHADOWING_SQUARE_M = 250
@@ -43,6 +47,7 @@ class _Antennas(NamedTuple):
     east_m: Floats
     north_m: Floats
     square_keys: Keys  # A hash of the node and its shadowing square.
+    anchors: Floats  # See `TerrainLoss`. Unused on flat ground.
     egli_factors: Floats
     node_indexes: NDArray[np.int64]
 
@@ -56,8 +61,10 @@ class Propagation:
     Draws are keyed by node name, so a link does not change when another node is removed.
     """
 
-    def __init__(self, scenario: Scenario) -> None:
+    def __init__(self, scenario: Scenario, terrain_source: "Propagation | None" = None) -> None:
+        """`terrain_source` lends its cache. Its scenario may differ in seed and `[channel]`."""
         nodes, settings = scenario.nodes, scenario.settings
+        self._scenario, self._terrain_source = scenario, terrain_source
         self.mobility = Mobility.from_nodes(nodes)
         self.node_keys: Keys = np.array(
             [derive_key(settings.seed, "node", node.name) for node in nodes], np.uint64
@@ -78,10 +85,37 @@ class Propagation:
         self._node_indexes = np.arange(len(nodes))
         self._known_gains = _build_known_gains(scenario) if scenario.links else None
         self._shadowing_table = build_lognormal_table(settings.channel.shadowing_db)
+        self._antenna_gains = np.array([convert_from_db(node.antenna_gain_dbi) for node in nodes])
+        self._has_antenna_gains = any(node.antenna_gain_dbi for node in nodes)
+
+    @cached_property
+    def terrain_loss(self) -> "TerrainLoss | None":
+        """None on flat ground. The first use loads Numba, which node processes must not inherit."""
+        settings, projection = self._scenario.settings, self.mobility.projection
+        if not settings.terrain:
+            return None
+        if self._terrain_source:
+            return self._terrain_source.terrain_loss
+        from cellmesh.channel.terrain_loss import TerrainLoss, TerrainModel
+
+        model = TerrainModel(settings.terrain, settings.radio.frequency_mhz, projection)
+        return TerrainLoss(model, self._scenario.nodes, projection)
+
+    def load_terrain(self) -> None:
+        """Compile or load the terrain model now, which would otherwise delay the first frame."""
+        if self.terrain_loss:
+            self.compute_gains([0], [0])
+
+    def locate_nodes(self, times_us: Sequence[int]) -> Floats:
+        """Return `Mobility.compute_paths_m`, on terrain with the anchors as a third axis."""
+        positions_m = self.mobility.compute_paths_m(times_us)
+        if not self.terrain_loss:
+            return positions_m
+        return np.concatenate([positions_m, self.terrain_loss.find_anchors(times_us)[None]])
 
     def compute_gains(self, senders: Sequence[int], times_us: Sequence[int]) -> Floats:
         """Return the linear mean gain, indexed [frame, receiver]; 0 to a frame's own sender."""
-        antennas = self._locate_antennas(self.mobility.compute_paths_m(times_us))
+        antennas = self._locate_antennas(self.locate_nodes(times_us))
         indexes = np.array(senders)[:, None]
         flat_indexes = indexes + np.arange(len(senders))[:, None] * self.mobility.node_count
         *by_time, egli_factors, _ = antennas
@@ -94,8 +128,11 @@ class Propagation:
 
     def compute_mean_power_mw(self, time_us: int) -> Floats:
         """Return the mean power at full transmit power, indexed [sender, receiver]."""
-        antennas = self._locate_antennas(self.mobility.compute_positions_m(time_us))
+        antennas = self._locate_antennas(self.locate_nodes([time_us])[:, 0])
         node_count = self.mobility.node_count
+        if self.terrain_loss:  # Fill the cache in one batch, which threads can share.
+            indexes, anchors = antennas.node_indexes, antennas.anchors
+            self.terrain_loss.compute_factors(indexes[:, None], anchors[:, None], indexes, anchors)
         power_mw = np.empty((node_count, node_count))
         for first in range(0, node_count, _MATRIX_BLOCK_ROW_COUNT):
             rows = slice(first, first + _MATRIX_BLOCK_ROW_COUNT)
@@ -117,7 +154,7 @@ class Propagation:
     ) -> NDArray[np.bool_]:
         """Return `compute_links(t)[firsts, seconds]` for several times t, indexed [time, pair].
 
-        `positions_m` is the result of `Mobility.compute_paths_m`.
+        `positions_m` is the result of `locate_nodes`.
         """
         antennas = self._locate_antennas(positions_m)
         power_mw = self._compute_pair_gains(
@@ -127,33 +164,54 @@ class Propagation:
         is_linked: NDArray[np.bool_] = (power_mw >= self._connected_power_mw) & (firsts != seconds)
         return is_linked
 
-    def compute_ranges_m(self, antenna_height_m: float, tx_power_dbm: float) -> Floats:
-        """Return the distance up to which each node has a link to such a radio, unshadowed."""
-        power_mw = np.minimum(self._tx_power_mw, convert_from_db(tx_power_dbm))
-        max_losses = power_mw / self._connected_power_mw
-        egli_factors = self._egli_factors * self._compute_egli_factor(antenna_height_m)
-        ranges_m: Floats = np.minimum(
-            (egli_factors * max_losses) ** 0.25, (self._free_space_factor * max_losses) ** 0.5
-        )
-        return ranges_m
+    def compute_probe_margins_db(self, node: int, probe: Node, positions_m: Floats) -> Floats:
+        """Return the unshadowed margin at time 0 between `node` and `probe` at each position.
+
+        `positions_m` has the rows (east_m, north_m). Where elevations are missing, it is NaN.
+        """
+        own_position_m = self.mobility.compute_positions_m(0)[:, node, None]
+        squared_distance = np.square(positions_m - own_position_m).sum(axis=0)
+        np.maximum(squared_distance, MIN_DISTANCE_M**2, out=squared_distance)
+        if loss := self.terrain_loss:
+            probes = loss.model.locate_antennas(positions_m, probe.antenna_height_m)
+            own = np.broadcast_to(
+                loss.locate_anchors(loss.find_anchors([0])[0, node]), probes.shape
+            )
+            gains = self._free_space_factor * loss.model.compute_factors(np.stack([own, probes], 1))
+            gains[~loss.model.grid.contains_positions(probes.T[:2])] = np.nan
+        else:
+            factor = self._egli_factors[node] * self._compute_egli_factor(probe.antenna_height_m)
+            gains = np.minimum(factor / squared_distance, self._free_space_factor)
+        own_node, radio = self._scenario.nodes[node], self._scenario.settings.radio
+        budget_db = min(own_node.tx_power_dbm, probe.tx_power_dbm) - radio.sensitivity_dbm
+        budget_db += own_node.antenna_gain_dbi + probe.antenna_gain_dbi
+        margins_db: Floats = budget_db + 10 * np.log10(gains / squared_distance)
+        return margins_db
 
     def _compute_egli_factor(self, height_m: float) -> float:
         return height_m**2 * 40 / self._frequency_mhz
 
     def _locate_antennas(self, positions_m: Floats) -> _Antennas:
-        squares = np.floor(positions_m * (1 / SHADOWING_SQUARE_M)).astype(np.int64)
+        squares = np.floor(positions_m[:2] * (1 / SHADOWING_SQUARE_M)).astype(np.int64)
         square_numbers = (squares[0] << 32) + squares[1]
         square_keys = mix_keys(self.node_keys + square_numbers.view(np.uint64))
+        east_m, north_m, anchors = positions_m[0], positions_m[1], positions_m[-1]
         return _Antennas(
-            positions_m[0], positions_m[1], square_keys, self._egli_factors, self._node_indexes
+            east_m, north_m, square_keys, anchors, self._egli_factors, self._node_indexes
         )
 
     def _compute_pair_gains(self, first: _Antennas, second: _Antennas) -> Floats:
         squared_distance = np.square(first.east_m - second.east_m)
         squared_distance += np.square(first.north_m - second.north_m)
         np.maximum(squared_distance, MIN_DISTANCE_M**2, out=squared_distance)
-        gains: Floats = first.egli_factors * second.egli_factors / squared_distance
-        np.minimum(gains, self._free_space_factor, out=gains)
+        if self.terrain_loss:
+            gains = self.terrain_loss.compute_factors(
+                first.node_indexes, first.anchors, second.node_indexes, second.anchors
+            )
+            gains *= self._free_space_factor
+        else:
+            gains = first.egli_factors * second.egli_factors / squared_distance
+            np.minimum(gains, self._free_space_factor, out=gains)
         gains /= squared_distance
         # The sum of two keys is symmetric, so both directions draw the same shadowing.
         pair_hashes = mix_keys(first.square_keys + second.square_keys)
@@ -161,4 +219,7 @@ class Propagation:
         if self._known_gains is not None:
             known_gains = self._known_gains[first.node_indexes, second.node_indexes]
             np.copyto(gains, known_gains, where=~np.isnan(known_gains))
+        if self._has_antenna_gains:
+            antenna_gains = self._antenna_gains
+            gains *= antenna_gains[first.node_indexes] * antenna_gains[second.node_indexes]
         return gains

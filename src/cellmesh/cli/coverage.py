@@ -11,6 +11,7 @@ import click
 from cellmesh.cli.scenario_options import load_edited_scenario, seed_option, without_option
 from cellmesh.cli.terminal import escape_text, format_table
 from cellmesh.errors import InputError
+from cellmesh.planning.ground import describe_ground, describe_uncertainty
 from cellmesh.scenario.model import COVERAGE_SEED_COUNT
 
 if TYPE_CHECKING:
@@ -166,10 +167,12 @@ def coverage_command(
     seeds = list_seeds(scenario, seed_count)
     coverage = compute_coverage(scenario, seeds)
     links = list_repeater_links(scenario, seeds)
+    terrain = scenario.settings.terrain
     seed_text = f"seeds {seeds[0]} to {seeds[-1]}" if seed_count > 1 else f"seed {seeds[0]}"
     title = (
         f"{escape_text(scenario.name)}, {seed_text}: "
-        f"{len(coverage.radios)} radios, {len(coverage.repeaters)} repeaters"
+        f"{len(coverage.radios)} radios, {len(coverage.repeaters)} repeaters, "
+        f"on {escape_text(describe_ground(scenario))}"
     )
     if map_path:
         from cellmesh.planning.coverage_map import draw_coverage_map
@@ -179,6 +182,7 @@ def coverage_command(
         document = {
             "format_version": JSON_FORMAT_VERSION,
             "seeds": seeds,
+            "elevation_file": terrain.name if terrain else None,
             **dataclasses.asdict(coverage),
             "repeater_links": list(map(dataclasses.asdict, links)),
         }
@@ -187,6 +191,7 @@ def coverage_command(
     max_row_count = None if lists_all else DEFAULT_ROW_COUNT
     sections = [
         f"{title}, all running. Sampled times: {coverage.sample_count // seed_count}.",
+        describe_uncertainty(scenario),
         *_iterate_sections(coverage, max_row_count),
         _format_links(
             "The best links that join all repeaters, the weakest first",
@@ -199,7 +204,6 @@ def coverage_command(
             max_row_count,
         ),
         "Percentages are shares of the times and seeds, and repeaters' figures are mean counts of "
-        "radios.\nA link needs a margin of 3 dB. Random shadowing stands in for the terrain that "
-        "site_height_m\nand links.csv do not describe, so measure the links that matter.",
+        "radios.\nA link needs a margin of 3 dB.",
     ]
     click.echo("\n\n".join(sections))

@@ -21,6 +21,7 @@ async def run_channel(medium: Medium, clock: MeshClock, launcher_socket: socket.
         scheduler.handle_message(clock.read_us(), message)
         timer.set_deadline(scheduler.next_result_us)
 
+    medium.propagation.load_terrain()
     link = Link(handle_message)
     scheduler = RequestScheduler(medium, link.send_droppable_message)
     timer = MeshTimer(clock, resolve_results)

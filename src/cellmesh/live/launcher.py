@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import logging
 import math
+import os
 import secrets
 import socket
 from collections.abc import Callable, Sequence
@@ -31,7 +32,7 @@ from cellmesh.live.remote_listener import RemoteListener
 from cellmesh.live.router import AgentSession, Router
 from cellmesh.live.wall_clock import WallClock
 from cellmesh.scenario.model import Action
-from cellmesh.simulation.forking import describe_exit_status
+from cellmesh.simulation.forking import describe_exit_status, fork_process
 
 # Agents wake their receivers in parallel. See journal/live-timing.md.
 MAX_NODE_COUNT_PER_AGENT = 128
@@ -64,6 +65,8 @@ class Launcher:
         self._manifest = mesh.manifest
         self._launch_id = secrets.token_hex(8)
         self._medium = Medium(mesh.scenario)  # Each channel process forks an unused copy.
+        if mesh.scenario.settings.terrain:  # Fill the compiler's disk cache before the clock runs.
+            os.waitpid(fork_process(self._medium.propagation.load_terrain), 0)
         start_us = TimeCheckpoint(directory).read_time_us()
         self._clock = clock = MeshClock.start_at(start_us, speed)
         self._router = router = Router(

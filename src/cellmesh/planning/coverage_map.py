@@ -1,23 +1,30 @@
 """The map of `cellmesh coverage`. Shapes and line styles keep it legible in greyscale."""
 
+import math
 import warnings
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 import numpy as np
+from matplotlib import colormaps
 from matplotlib.axes import Axes
 from matplotlib.collections import LineCollection
+from matplotlib.colors import to_rgba_array
 from matplotlib.figure import Figure
+from numpy.typing import NDArray
 
 from cellmesh.analysis.coverage import Coverage, RadioCoverage, list_sample_times_s
 from cellmesh.channel.draws import Floats
 from cellmesh.channel.propagation import CONNECTED_MARGIN_DB, Propagation
 from cellmesh.errors import InputError
 from cellmesh.planning.repeater_links import LinkSource, RepeaterLink
+from cellmesh.scenario.elevation_grid import decode_elevations
 from cellmesh.scenario.model import (
     DEFAULT_ANTENNA_HEIGHTS_M,
     DEFAULT_TX_POWERS_DBM,
+    ElevationFile,
+    Node,
     NodeKind,
     Scenario,
     to_microseconds,
@@ -27,13 +34,22 @@ WIDTH_INCHES = 11
 DOTS_PER_INCH = 130
 MIN_PADDING_KM = 0.5
 MIN_SIDE_RATIO = 0.4  # Of the map's shorter side to its longer one.
-GRID_POINT_COUNT = 400  # Along each axis.
+HILLSHADE_POINT_COUNT = 500_000
+ZONE_PATH_COUNT = 1_000_000  # On terrain, from all repeaters to all pixels: about 4 CPU seconds.
+MIN_ZONE_POINT_COUNT = 20_000
+PROBE = Node(
+    *("", NodeKind.HANDHELD, 0, 0),
+    DEFAULT_ANTENNA_HEIGHTS_M[NodeKind.HANDHELD],
+    DEFAULT_TX_POWERS_DBM[NodeKind.HANDHELD],
+    channels=(),
+)
 MAX_RADIO_LABEL_COUNT = 10
 MIN_LABEL_SPACING = 0.06  # Of the map's longer side. One label then stands for a crew.
-ZONES = {
-    "Out of range": "#ffffff",
-    "In range of one repeater": "#eaf2f8",
-    "In range of two or more": "#cfe1ef",
+NO_ELEVATION_COLOR = "#f3e6c4"
+ZONES = {  # Translucent, over the hillshade.
+    "Out of range": "#ffffff00",
+    "In range of one repeater": "#56b4e940",
+    "In range of two or more": "#2b8fd068",
 }
 # By `classify_radio`. The colours are from Okabe and Ito's palette.
 RADIO_STYLES: Sequence[Mapping[str, Any]] = (
@@ -72,7 +88,8 @@ def draw_coverage_map(
     propagation = Propagation(scenario)
     times_us = list(map(to_microseconds, list_sample_times_s(scenario)))
     paths_km = propagation.mobility.compute_paths_m(times_us).T / 1000  # [node, time, axis]
-    paths_km -= (paths_km.min(axis=(0, 1)) + paths_km.max(axis=(0, 1))) / 2
+    centre_km = (paths_km.min(axis=(0, 1)) + paths_km.max(axis=(0, 1))) / 2
+    paths_km -= centre_km
     half_size_km = paths_km.max(axis=(0, 1))
     half_size_km += max(MIN_PADDING_KM, 0.15 * half_size_km.max())
     half_size_km = half_size_km.clip(MIN_SIDE_RATIO * half_size_km.max())
@@ -84,17 +101,13 @@ def draw_coverage_map(
     axes = figure.subplots()
     axes.set_title(title, parse_math=False, fontweight="bold")
     axes.set(aspect="equal", xlabel="East, km", ylabel="North, km")
-    ranges_km = (
-        propagation.compute_ranges_m(
-            DEFAULT_ANTENNA_HEIGHTS_M[NodeKind.HANDHELD], DEFAULT_TX_POWERS_DBM[NodeKind.HANDHELD]
-        )
-        / 1000
-    )
     repeaters = [scenario.node_index_by_name[repeater.name] for repeater in coverage.repeaters]
-    _draw_zones(axes, half_size_km, paths_km[repeaters, 0], ranges_km[repeaters])
+    if scenario.settings.terrain:
+        _draw_hillshade(axes, scenario.settings.terrain, propagation, centre_km, half_size_km)
+    _draw_zones(axes, propagation, repeaters, centre_km, half_size_km)
     _draw_radios(axes, points, coverage.radios)
     _label_weak_radios(axes, tracks, coverage.radios, 2 * MIN_LABEL_SPACING * half_size_km.max())
-    _draw_links(axes, points, links)
+    _draw_links(axes, points, links, MIN_LABEL_SPACING * half_size_km.max())
     _draw_repeaters(axes, points, coverage)
     figure.legend(loc="outside lower center", ncols=3, frameon=False)
     try:
@@ -105,13 +118,69 @@ def draw_coverage_map(
         raise InputError(f"{path}: {error.strerror}") from error
 
 
-def _draw_zones(axes: Axes, half_size_km: Floats, sites_km: Floats, ranges_km: Floats) -> None:
-    east_km, north_km = np.meshgrid(*np.linspace(-half_size_km, half_size_km, GRID_POINT_COUNT).T)
-    counts = np.zeros(east_km.shape)
-    for site_km, range_km in zip(sites_km, ranges_km, strict=True):
-        counts += np.hypot(east_km - site_km[0], north_km - site_km[1]) <= range_km
-    levels = np.arange(len(ZONES) + 1) - 0.5
-    axes.contourf(east_km, north_km, counts.clip(max=2), levels, colors=list(ZONES.values()))
+def _create_grid_m(centre_km: Floats, half_size_km: Floats, point_count: int) -> Floats:
+    """Return the centres of about `point_count` square pixels, indexed [axis, row, column]."""
+    counts = np.ceil(half_size_km * math.sqrt(point_count / half_size_km.prod())).astype(int)
+    offsets_km = [
+        ((2 * np.arange(count) + 1) / count - 1) * half_km
+        for count, half_km in zip(counts, half_size_km, strict=True)
+    ]
+    grid_m: Floats = 1000 * (np.stack(np.meshgrid(*offsets_km)) + centre_km[:, None, None])
+    return grid_m
+
+
+def _draw_image(axes: Axes, pixels: Floats, half_size_km: Floats, **style: Any) -> None:
+    east_km, north_km = half_size_km.tolist()
+    axes.imshow(pixels, origin="lower", extent=(-east_km, east_km, -north_km, north_km), **style)
+
+
+def _draw_hillshade(
+    axes: Axes,
+    file: ElevationFile,
+    propagation: Propagation,
+    centre_km: Floats,
+    half_size_km: Floats,
+) -> None:
+    grid, projection = decode_elevations(file), propagation.mobility.projection
+    points_m = _create_grid_m(centre_km, half_size_km, HILLSHADE_POINT_COUNT)
+    cells = grid.locate_cells(*projection.unproject(points_m.reshape(2, -1)))
+    elevations_m = grid.interpolate_elevations_m(cells).reshape(points_m.shape[1:])
+    north_slopes, east_slopes = np.gradient(elevations_m, points_m[1, :, 0], points_m[0, 0])
+    # The cosine between the ground's normal and light from 45 degrees above the north-west.
+    brightness = (east_slopes - north_slopes) / 2 + math.sqrt(0.5)
+    brightness /= np.sqrt(1 + east_slopes**2 + north_slopes**2)
+    colormap = colormaps["gray"].with_extremes(bad=NO_ELEVATION_COLOR)
+    _draw_image(axes, brightness, half_size_km, cmap=colormap, vmin=-0.3, vmax=0.85)
+    if np.isnan(brightness).any():
+        axes.fill([], [], facecolor=NO_ELEVATION_COLOR, label="No elevations, so unknown")
+
+
+def count_repeaters_in_range(
+    propagation: Propagation, repeaters: Sequence[int], positions_m: Floats
+) -> NDArray[np.int64]:
+    """Return how many of `repeaters` a default handheld at each position has a link to."""
+    counts = np.zeros(positions_m.shape[1], np.int64)
+    for repeater in repeaters:
+        is_open = counts < len(ZONES) - 1  # The map does not distinguish higher counts.
+        margins_db = propagation.compute_probe_margins_db(repeater, PROBE, positions_m[:, is_open])
+        counts[is_open] += margins_db >= CONNECTED_MARGIN_DB
+    return counts
+
+
+def _draw_zones(
+    axes: Axes,
+    propagation: Propagation,
+    repeaters: Sequence[int],
+    centre_km: Floats,
+    half_size_km: Floats,
+) -> None:
+    point_count = max(MIN_ZONE_POINT_COUNT, ZONE_PATH_COUNT // max(len(repeaters), 5))
+    if not propagation.terrain_loss:
+        point_count = HILLSHADE_POINT_COUNT
+    points_m = _create_grid_m(centre_km, half_size_km, point_count)
+    counts = count_repeaters_in_range(propagation, repeaters, points_m.reshape(2, -1))
+    colors = to_rgba_array(list(ZONES.values()))
+    _draw_image(axes, colors[counts.reshape(points_m.shape[1:])], half_size_km)
     for label, color in ZONES.items():
         axes.fill([], [], facecolor=color, edgecolor="#999999", label=label)
 
@@ -138,14 +207,16 @@ def _label_weak_radios(
             _draw_label(axes, radio.name, track[0], -12)
 
 
-def _draw_links(axes: Axes, points: Points, links: Sequence[RepeaterLink]) -> None:
+def _draw_links(
+    axes: Axes, points: Points, links: Sequence[RepeaterLink], min_labelled_km: float
+) -> None:
     links = [link for link in links if link.is_backbone or link.source is not LinkSource.MODEL]
     for index, style in enumerate(LINK_STYLES):
         if members := [link for link in links if classify_link(link) == index]:
             segments = [[points[link.first], points[link.second]] for link in members]
             axes.add_collection(LineCollection(segments, zorder=4, **style))
     for link in links:
-        if link.margin_db is not None:
+        if link.margin_db is not None and link.distance_m >= 1000 * min_labelled_km:
             middle = (points[link.first] + points[link.second]) / 2
             _draw_label(axes, f"{link.margin_db:+.0f}", middle, 0, fontstyle="italic")
 

@@ -33,8 +33,10 @@ class RepeaterLink:
     is_backbone: bool  # In the spanning tree with the highest margins.
 
 
-def compute_margins_db(scenario: Scenario, nodes: Sequence[int]) -> Floats:
-    power_mw = Propagation(scenario).compute_mean_power_mw(0)[np.ix_(nodes, nodes)]
+def compute_margins_db(
+    scenario: Scenario, nodes: Sequence[int], terrain_source: Propagation | None = None
+) -> Floats:
+    power_mw = Propagation(scenario, terrain_source).compute_mean_power_mw(0)[np.ix_(nodes, nodes)]
     with np.errstate(divide="ignore"):
         power_dbm: Floats = 10 * np.log10(np.minimum(power_mw, power_mw.T))
     return power_dbm - scenario.settings.radio.sensitivity_dbm
@@ -60,13 +62,16 @@ def list_repeater_links(scenario: Scenario, seeds: Sequence[int]) -> list[Repeat
     """Return the backbone, then the other known or possible links; each the weakest first."""
     nodes, settings = scenario.nodes, scenario.settings
     repeaters = [index for index, node in enumerate(nodes) if node.kind is NodeKind.REPEATER]
-    flat_settings = replace(settings, channel=replace(settings.channel, shadowing_db=0))
-    margins_db = compute_margins_db(replace(scenario, settings=flat_settings), repeaters)
-    by_seed_db = np.stack([compute_margins_db(scenario.replace_seed(s), repeaters) for s in seeds])
+    propagation = Propagation(scenario)
+    unshadowed = replace(settings, channel=replace(settings.channel, shadowing_db=0))
+    margins_db = compute_margins_db(replace(scenario, settings=unshadowed), repeaters, propagation)
+    by_seed_db = np.stack(
+        [compute_margins_db(scenario.replace_seed(seed), repeaters, propagation) for seed in seeds]
+    )
     worst_margins_db = by_seed_db.min(axis=0)
     linked_shares = (by_seed_db >= CONNECTED_MARGIN_DB).mean(axis=0)
     backbone = find_spanning_pairs(margins_db)
-    positions_m = Propagation(scenario).mobility.compute_positions_m(0).T.tolist()
+    positions_m = propagation.mobility.compute_positions_m(0).T.tolist()
     sources = {
         (first, second): LinkSource.BLOCKED if math.isinf(loss_db) else LinkSource.MEASURED
         for first, second, loss_db in scenario.links

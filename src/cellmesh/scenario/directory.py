@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from cellmesh.errors import InputError
+from cellmesh.scenario.elevation_file import is_elevation_file
 from cellmesh.scenario.formats.selection import (
     NODE_LIST_SUFFIXES,
     TABLE_SUFFIXES,
@@ -33,6 +34,7 @@ logger = logging.getLogger(__name__)
 class ScenarioFiles(NamedTuple):
     paths: dict[str, Path]  # By a key of `FILE_SUFFIXES`.
     track_paths: list[Path]
+    elevation_paths: list[Path]  # `scenario.toml` selects one, which may also be elsewhere.
 
 
 def list_input_paths(directory: Path) -> list[Path]:
@@ -73,7 +75,7 @@ def report_unknown_file(path: Path, absent_stems: list[str]) -> None:
 def find_files(directory: Path) -> ScenarioFiles:
     """Match file names in any letter case. Of two formats of one file, CSV takes precedence."""
     paths: dict[str, Path] = {}
-    track_paths, unknown_paths = [], []
+    track_paths, elevation_paths, unknown_paths = [], [], []
     for path in sorted(list_input_paths(directory), key=lambda each: each.suffix.lower() != ".csv"):
         if path.is_dir():
             if path.name.lower() == TRACK_DIRECTORY_NAME:
@@ -82,6 +84,8 @@ def find_files(directory: Path) -> ScenarioFiles:
                 logger.warning("warning: %s is ignored; track files belong in tracks/", path)
         elif path.suffix.lower() == ".gpx":
             track_paths.append(path)
+        elif is_elevation_file(path):
+            elevation_paths.append(path)
         elif not is_scenario_file(path):
             unknown_paths.append(path)
         elif (selected_path := paths.setdefault(path.stem.lower(), path)) != path:
@@ -94,4 +98,4 @@ def find_files(directory: Path) -> ScenarioFiles:
         raise InputError(f"{directory}: the required file nodes.csv is missing")
     if "tracks" in paths:
         track_paths.append(paths.pop("tracks"))
-    return ScenarioFiles(paths, track_paths)
+    return ScenarioFiles(paths, track_paths, elevation_paths)

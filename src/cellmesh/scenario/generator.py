@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 
 from cellmesh.errors import InputError
 from cellmesh.scenario import limits
+from cellmesh.scenario.elevation_grid import confine_nodes
 from cellmesh.scenario.generation.canyon import site_repeaters
 from cellmesh.scenario.generation.layout import PROJECTION, Shape, count_repeaters, create_layout
 from cellmesh.scenario.generation.movement import LEG_DURATION_RANGE_S, add_tracks, infer_groups
@@ -137,4 +138,4 @@ def populate_scenario(
     groups, projection = infer_groups(scenario)
     rng = create_rng(settings.seed, "movement")
     nodes = add_tracks(rng, scenario.nodes, groups, projection, moving_share, settings.end_s)
-    return add_traffic(replace(scenario, nodes=nodes), message_rate)
+    return add_traffic(replace(scenario, nodes=confine_nodes(nodes, scenario)), message_rate)

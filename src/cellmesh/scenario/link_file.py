@@ -31,8 +31,8 @@ LINK_SCHEMA = Schema(
 SNR_SATURATION_DB = 5
 
 
-def parse_path_loss_db(row: Row, tx_power_dbm: int, radio: RadioConfig) -> float:
-    """Return infinity for a blocked link."""
+def parse_path_loss_db(row: Row, budget_dbm: float, radio: RadioConfig) -> float:
+    """Return infinity for a blocked link. `budget_dbm` is the power plus both antennas' gains."""
     values = {
         column: row.table.errors.try_call(0.0, row.parse_number, column, *value_range)
         for column, value_range in MEASUREMENT_RANGES.items()
@@ -47,8 +47,8 @@ def parse_path_loss_db(row: Row, tx_power_dbm: int, radio: RadioConfig) -> float
     if not has_reception:
         return values.get("path_loss_db", math.inf)
     if "rssi_dbm" in values and values.get("snr_db", math.inf) >= SNR_SATURATION_DB:
-        return tx_power_dbm - values["rssi_dbm"]
-    return tx_power_dbm - (radio.noise_floor_dbm + values["snr_db"])
+        return budget_dbm - values["rssi_dbm"]
+    return budget_dbm - (radio.noise_floor_dbm + values["snr_db"])
 
 
 def read_links(path: Path, lookup: NodeLookup, radio: RadioConfig) -> tuple[Link, ...]:
@@ -60,8 +60,9 @@ def read_links(path: Path, lookup: NodeLookup, radio: RadioConfig) -> tuple[Link
     for row in table.rows:
         sender = errors.try_call(None, lookup.resolve_column, row, "from")
         receiver = errors.try_call(None, lookup.resolve_column, row, "to")
-        tx_power_dbm = 0 if sender is None else lookup.nodes[sender].tx_power_dbm
-        loss_db = errors.try_call(None, parse_path_loss_db, row, tx_power_dbm, radio)
+        ends = [lookup.nodes[index or 0] for index in (sender, receiver)]
+        budget_dbm = ends[0].tx_power_dbm + sum(node.antenna_gain_dbi for node in ends)
+        loss_db = errors.try_call(None, parse_path_loss_db, row, budget_dbm, radio)
         if sender is None or receiver is None or loss_db is None:
             continue
         if sender == receiver:

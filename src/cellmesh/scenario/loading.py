@@ -12,6 +12,7 @@ from cellmesh.errors import InputError
 from cellmesh.scenario.bundled import DEFAULT_SCENARIO_NAME, EXAMPLES_DIRECTORY, list_bundled_names
 from cellmesh.scenario.directory import FILE_NAMES, ScenarioFiles, find_files, is_scenario_file
 from cellmesh.scenario.editing import truncate_scenario
+from cellmesh.scenario.elevation_file import validate_terrain
 from cellmesh.scenario.error_log import FileErrors
 from cellmesh.scenario.event_file import read_events
 from cellmesh.scenario.link_file import read_links
@@ -101,6 +102,7 @@ def read_files(
                 with errors.capture_error():
                     scenario = replace(scenario, **{stem: read_rows(paths[stem], lookup)})
     errors.raise_errors()
+    validate_terrain(scenario, files.elevation_paths)
     return scenario, is_shortened
 
 
@@ -108,6 +110,11 @@ def load_directory(directory: Path, duration_s: float | None) -> Scenario:
     name = decode_file_name(directory.resolve().name)
     scenario, is_shortened = read_files(name, find_files(directory), duration_s)
     settings = scenario.settings
+    if settings.terrain and any(node.site_height_m for node in scenario.nodes):
+        logger.warning(
+            "warning: %s: site_height_m is ignored, because elevation_file gives the ground",
+            directory,
+        )
     surveyed_nodes = [scenario.nodes[index] for index in sorted(scenario.surveyed_nodes)]
     if moving_names := [node.name for node in surveyed_nodes if node.track]:
         logger.warning(

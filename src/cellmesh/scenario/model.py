@@ -122,6 +122,14 @@ class WorkloadConfig:
 
 
 @dataclass(frozen=True, slots=True)
+class ElevationFile:
+    """It holds the whole file, so that every copy of a scenario has its terrain."""
+
+    name: str  # Without a directory.
+    content: bytes = field(repr=False)
+
+
+@dataclass(frozen=True, slots=True)
 class Settings:
     """The content of `scenario.toml`."""
 
@@ -131,6 +139,7 @@ class Settings:
     radio: RadioConfig = RadioConfig()
     channel: ChannelConfig = ChannelConfig()
     workload: WorkloadConfig = WorkloadConfig()
+    terrain: ElevationFile | None = None  # None for flat ground.
 
     @property
     def end_s(self) -> float:
@@ -155,6 +164,7 @@ class Node:
     on_roster: bool = True
     track: tuple[Waypoint, ...] = ()  # Times increase strictly. Empty for a stationary node.
     site_height_m: float = 0  # Of the ground at the antenna, above the valley floor.
+    antenna_gain_dbi: float = 0
 
     @property
     def coordinates(self) -> tuple[float, float]:

@@ -36,10 +36,14 @@ NODE_SCHEMA = Schema(
     columns=(
         *("name", "kind", "latitude", "longitude"),
         *("antenna_height_m", "tx_power_dbm", "channels", "on_roster", "site_height_m"),
+        "antenna_gain_dbi",
     ),
     required_column_count=4,
     optional_columns=("kind",),  # Its absence is an error unless a kind is assumed.
-    numeric_columns=("latitude", "longitude", "antenna_height_m", "tx_power_dbm", "site_height_m"),
+    numeric_columns=(
+        *("latitude", "longitude", "antenna_height_m", "tx_power_dbm", "site_height_m"),
+        "antenna_gain_dbi",
+    ),
     max_row_count=limits.MAX_NODE_COUNT,
     keyword_column="kind",
     keywords=tuple(kind.value for kind in NodeKind),
@@ -51,10 +55,12 @@ NODE_SCHEMA = Schema(
         "kind": KIND_COLUMN_SYNONYMS,
         "antenna_height_m": ("mast_height", "height"),
         "tx_power_dbm": ("power_dbm",),
+        "antenna_gain_dbi": ("antenna_gain", "gain_dbi"),
     },
 )
 ANTENNA_HEIGHT_RANGE_M = (0.1, 999)
 SITE_HEIGHT_RANGE_M = (0, 3000)
+ANTENNA_GAIN_RANGE_DBI = (-30, 30)
 TX_POWER_RANGE_DBM = (limits.MIN_TX_POWER_DBM, limits.MAX_TX_POWER_DBM)
 # As a sheet saved as CSV spells them, in any language: #N/A, #REF!, #NAME?, #N/D, #NV, #WERT!.
 SPREADSHEET_ERROR_PATTERN = re.compile(r"#(?:N/[A-Z]|NV|[¡¿]?[A-Z/]+0?[!?])")
@@ -134,6 +140,9 @@ def parse_node(row: Row, default_kind: NodeKind | None) -> Node:
         on_roster=on_roster,
         site_height_m=try_call(
             0, row.parse_length_m, "site_height_m", *SITE_HEIGHT_RANGE_M, default=0
+        ),
+        antenna_gain_dbi=try_call(
+            0, row.parse_number, "antenna_gain_dbi", *ANTENNA_GAIN_RANGE_DBI, 0
         ),
     )
 

@@ -11,6 +11,7 @@ from cellmesh.channel.mobility import Projection
 from cellmesh.errors import InputError
 from cellmesh.scenario import limits
 from cellmesh.scenario.editing import remove_nodes
+from cellmesh.scenario.elevation_grid import confine_nodes
 from cellmesh.scenario.generation.plane import project_coordinates, unproject_points
 from cellmesh.scenario.generation.traffic import draw_time_s, list_radio_indexes
 from cellmesh.scenario.generator import create_rng, validate_range
@@ -158,5 +159,6 @@ def copy_nodes(rng: random.Random, scenario: Scenario, counts: Sequence[int]) ->
         for first, second, path_loss_db in scenario.links
         for pair in itertools.product(new_indexes[first], new_indexes[second])
     )
-    scenario = replace(scenario, nodes=tuple(nodes), events=events, links=tuple(links))
+    copies = confine_nodes(nodes, scenario)
+    scenario = replace(scenario, nodes=copies, events=events, links=tuple(links))
     return replace_messages(scenario, messages)

@@ -3,11 +3,12 @@
 import logging
 import re
 import tomllib
-from dataclasses import dataclass, fields, is_dataclass
+from dataclasses import dataclass, fields, is_dataclass, replace
 from pathlib import Path
 from typing import Any
 
 from cellmesh.errors import InputError
+from cellmesh.scenario.elevation_file import ELEVATION_KEY, read_terrain_table
 from cellmesh.scenario.error_log import ErrorLog
 from cellmesh.scenario.limits import MAX_DURATION_S, MAX_SEED
 from cellmesh.scenario.model import REFERENCE_SENSITIVITY_DBM, Settings
@@ -58,7 +59,11 @@ class SettingsDocument:
             location = self.locate_key(key)
             dotted_key = prefix + key
             if key not in field_types:
-                candidates = [*VALUE_RANGES, *(prefix + name for name in field_types)]
+                candidates = [
+                    *VALUE_RANGES,
+                    ELEVATION_KEY,
+                    *(prefix + name for name in field_types),
+                ]
                 self.errors.add_error(
                     location,
                     f"unknown key {quote_value(dotted_key)}"
@@ -94,8 +99,10 @@ def read_settings(path: Path) -> Settings:
         table = tomllib.loads(document.text)
     except (ValueError, RecursionError) as error:
         raise InputError(f"{path}: invalid TOML: {error}") from error
+    terrain_table = table.pop("terrain", {})
     settings: Settings = document.apply_table(Settings, table, "")
     document.errors.raise_errors()
+    settings = replace(settings, terrain=read_terrain_table(terrain_table, document.locate_key))
     if settings.warmup_s >= settings.duration_s:
         raise document.locate_key(
             "duration_s" if "duration_s" in table else "warmup_s"

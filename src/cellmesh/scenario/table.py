@@ -42,6 +42,7 @@ COLUMN_UNITS = {
     "snr_db": "db",
     "path_loss_db": "db",
     "tx_power_dbm": "dbm",
+    "antenna_gain_dbi": "dbi",
     "time_s": "s",
 }
 PLAIN_NUMBER_PATTERN = re.compile(r"-?\d+(?:\.(?:\d{1,2}|\d{4,}))?")  # One reading only.

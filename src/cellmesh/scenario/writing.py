@@ -7,6 +7,7 @@ from dataclasses import asdict
 from pathlib import Path
 
 from cellmesh.errors import InputError
+from cellmesh.scenario.elevation_file import format_terrain_table
 from cellmesh.scenario.event_file import EVENT_SCHEMA
 from cellmesh.scenario.header import Schema
 from cellmesh.scenario.link_file import LINK_SCHEMA
@@ -29,7 +30,9 @@ def format_settings(settings: Settings) -> str:
     derived_defaults = settings.radio.derive_defaults()
     lines = []
     for key, value in asdict(settings).items():
-        if isinstance(value, dict):
+        if key == "terrain":
+            lines += format_terrain_table(settings.terrain)
+        elif isinstance(value, dict):
             lines += ["", f"[{key}]"]
             for name, item in value.items():
                 line = f"{name} = {item!r}"
@@ -62,6 +65,8 @@ def write_files(scenario: Scenario, directory: Path) -> None:
     names = [node.name for node in scenario.nodes]
     name_set = set(names)
     (directory / "scenario.toml").write_text(format_settings(scenario.settings), encoding="utf-8")
+    if terrain := scenario.settings.terrain:
+        (directory / terrain.name).write_bytes(terrain.content)
     write_table(
         directory / "nodes.csv",
         NODE_SCHEMA,
@@ -71,6 +76,7 @@ def write_files(scenario: Scenario, directory: Path) -> None:
                 *(node.antenna_height_m, node.tx_power_dbm, " ".join(node.channels)),
                 "yes" if node.on_roster else "no",
                 node.site_height_m,
+                node.antenna_gain_dbi,
             )
             for node in scenario.nodes
         ),

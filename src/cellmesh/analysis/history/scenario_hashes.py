@@ -8,16 +8,18 @@ from cellmesh.analysis.history.schema import SCENARIO_DIRECTORY_NAME
 from cellmesh.analysis.history.tables import Manifest
 from cellmesh.errors import InputError
 from cellmesh.scenario.directory import is_scenario_file
+from cellmesh.scenario.elevation_file import is_elevation_file
 
 
 def hash_scenario_files(output_directory: Path) -> dict[str, str]:
     """Return the SHA-256 by file name. A conversion of line endings does not change it."""
     directory = output_directory / SCENARIO_DIRECTORY_NAME
     paths = sorted(filter(is_scenario_file, directory.glob("*")))
+    elevation_paths = filter(is_elevation_file, directory.glob("*"))
     return {
         path.name: hashlib.sha256(path.read_bytes().replace(b"\r\n", b"\n")).hexdigest()
         for path in paths
-    }
+    } | {path.name: hashlib.sha256(path.read_bytes()).hexdigest() for path in elevation_paths}
 
 
 def validate_scenario_files(

@@ -84,7 +84,7 @@ class ComponentTracker:
     ) -> tuple[Integers, Labels]:
         """Return the indexes into `steps` at which labels may change, and the labels from each."""
         node_count = self._node_count
-        positions_m = self._propagation.mobility.compute_paths_m([s * LINK_STEP_US for s in steps])
+        positions_m = self._propagation.locate_nodes([s * LINK_STEP_US for s in steps])
         pairs, links = self._evaluate_pairs(positions_m, self._candidates, groups, blocked)
         clusters = label_components(node_count, *pairs[:, links.all(axis=0)])
         # Every pair of distinct clusters has a member outside the largest cluster.

@@ -1,0 +1,114 @@
+"""A program that decodes the elevation file on its standard input, named by its argument.
+
+It writes a `DecodedRaster`, or the cause of a refusal as a string, in MessagePack. As a separate
+process it keeps GDAL out of the processes that fork nodes.
+"""
+
+import math
+import sys
+import warnings
+
+import msgspec
+import numpy as np
+import rasterio
+from numpy.typing import NDArray
+from rasterio import warp
+from rasterio._err import CPLE_BaseError
+from rasterio.errors import NotGeoreferencedWarning, RasterioError
+
+from cellmesh.errors import InputError
+from cellmesh.scenario.elevation_grid import DecodedRaster
+from cellmesh.scenario.geometry import METRES_PER_DEGREE, compute_distance_m
+from cellmesh.scenario.limits import ELEVATION_RANGE_M, MAX_ELEVATION_CELL_COUNT
+
+WGS84 = "EPSG:4326"
+MAX_DATUM_SHIFT_DEGREES = 5e-5  # About 5 m. Below it, resampling would do more harm than good.
+FOOT_UNITS = {"ft", "foot", "feet", "us-ft", "ftus", "foot_us", "us survey foot"}
+METRES_PER_FOOT = 0.3048
+
+
+def validate_cell_count(width: int, height: int) -> None:
+    if min(width, height) < 2:
+        raise InputError(f"{width} by {height} cells are too few to interpolate")
+    if width * height > MAX_ELEVATION_CELL_COUNT:
+        raise InputError(
+            f"{width:,} by {height:,} cells exceed the limit of {MAX_ELEVATION_CELL_COUNT:,}; "
+            "crop the file to the nodes, or resample it to 30 m"
+        )
+
+
+def read_elevations_m(dataset: rasterio.DatasetReader) -> NDArray[np.float32]:
+    """Return NaN for a void, also where the file does not declare its marker, such as -9999."""
+    bands = [each.name for each in dataset.colorinterp if each.name != "alpha"]
+    if len(bands) != 1 or dataset.dtypes[0] == "uint8":
+        raise InputError(
+            f"the file is an image (band_count={len(bands)}, type={dataset.dtypes[0]}); "
+            "expected one band of elevations, not a map or a hillshade"
+        )
+    values: NDArray[np.float32] = dataset.read(1, out_dtype="float32", masked=True).filled(np.nan)
+    unit_m = METRES_PER_FOOT if (dataset.units[0] or "").lower() in FOOT_UNITS else 1
+    values *= dataset.scales[0] * unit_m
+    values += dataset.offsets[0] * unit_m
+    values[(values < ELEVATION_RANGE_M[0]) | (values > ELEVATION_RANGE_M[1])] = np.nan
+    return values
+
+
+def convert_dataset(dataset: rasterio.DatasetReader) -> DecodedRaster:
+    """Resample to latitude and longitude, unless the cells already follow them."""
+    crs, transform = dataset.crs, dataset.transform
+    if not crs or not (crs.is_geographic or crs.is_projected) or transform.is_identity:
+        raise InputError("the file names no coordinate system; export it as a GeoTIFF with one")
+    validate_cell_count(dataset.width, dataset.height)
+    values = read_elevations_m(dataset)
+    row, column = dataset.height // 2, dataset.width // 2
+    xs, ys = dataset.xy([row, row + 1], [column, column])
+    longitudes, latitudes = warp.transform(crs, WGS84, xs, ys)
+    shift = math.hypot(math.remainder(longitudes[0] - xs[0], 360), latitudes[0] - ys[0])
+    if shift > MAX_DATUM_SHIFT_DEGREES or transform.b or transform.d or transform.a < 0:
+        step = compute_distance_m(*zip(latitudes, longitudes, strict=True)) / METRES_PER_DEGREE
+        east_step = step / math.cos(math.radians(latitudes[0]))
+        west, south, east, north = warp.transform_bounds(crs, WGS84, *dataset.bounds)
+        width = math.ceil((east - west) % 360 / east_step)
+        height = math.ceil(abs(north - south) / step)
+        validate_cell_count(width, height)
+        values, transform = warp.reproject(
+            values,
+            np.empty((height, width), np.float32),
+            src_transform=transform,
+            src_crs=crs,
+            src_nodata=np.nan,
+            dst_transform=rasterio.Affine(east_step, 0, west, 0, -step, max(north, south)),
+            dst_crs=WGS84,
+            resampling=warp.Resampling.cubic,  # Bilinear would lower the ridges.
+        )
+    return DecodedRaster(
+        values.tobytes(), values.shape[1], transform.f, transform.c, transform.e, transform.a
+    )
+
+
+def decode_file(name: str, content: bytes) -> DecodedRaster:
+    # The driver is explicit, because some of GDAL's formats refer to other files or to URLs.
+    is_srtm = name.lower().endswith(".hgt")
+    try:
+        with (
+            warnings.catch_warnings(action="ignore", category=NotGeoreferencedWarning),
+            rasterio.MemoryFile(content, filename=name) as file,
+            file.open(driver="SRTMHGT" if is_srtm else "GTiff") as dataset,
+        ):
+            return convert_dataset(dataset)
+    except (RasterioError, CPLE_BaseError) as error:
+        expected = "SRTM tile with its original name, such as N36W085.hgt" if is_srtm else "GeoTIFF"
+        raise InputError(f"the file is not a complete and valid {expected}") from error
+
+
+def main() -> None:
+    result: DecodedRaster | str
+    try:
+        result = decode_file(sys.argv[1], sys.stdin.buffer.read())
+    except InputError as error:
+        result = str(error)
+    sys.stdout.buffer.write(msgspec.msgpack.encode(result))
+
+
+if __name__ == "__main__":
+    main()
