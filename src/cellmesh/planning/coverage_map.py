@@ -18,6 +18,7 @@ from cellmesh.analysis.coverage import Coverage, RadioCoverage, list_sample_time
 from cellmesh.channel.draws import Floats
 from cellmesh.channel.propagation import CONNECTED_MARGIN_DB, Propagation
 from cellmesh.errors import InputError
+from cellmesh.planning.link_sources import is_model_contradicted
 from cellmesh.planning.repeater_links import LinkSource, RepeaterLink
 from cellmesh.scenario.elevation_grid import decode_elevations
 from cellmesh.scenario.model import (
@@ -104,7 +105,10 @@ def draw_coverage_map(
     repeaters = [scenario.node_index_by_name[repeater.name] for repeater in coverage.repeaters]
     if scenario.settings.terrain:
         _draw_hillshade(axes, scenario.settings.terrain, propagation, centre_km, half_size_km)
-    _draw_zones(axes, propagation, repeaters, centre_km, half_size_km)
+    if is_model_contradicted(scenario):
+        axes.plot([], [], " ", label="Range is not shaded: links.csv contradicts the model")
+    else:
+        _draw_zones(axes, propagation, repeaters, centre_km, half_size_km)
     _draw_radios(axes, points, coverage.radios)
     _label_weak_radios(axes, tracks, coverage.radios, 2 * MIN_LABEL_SPACING * half_size_km.max())
     _draw_links(axes, points, links, MIN_LABEL_SPACING * half_size_km.max())
