@@ -12,13 +12,13 @@ from click.testing import CliRunner
 
 from cellmesh.analysis import details
 from cellmesh.analysis.checker import check_run
-from cellmesh.analysis.conclusions import describe_flat_ground
 from cellmesh.analysis.replacement import open_replacement
 from cellmesh.analysis.report.formatting import format_mean_count
 from cellmesh.analysis.report.page import render_report
 from cellmesh.analysis.report.results import load_results
 from cellmesh.cli.main import main
 from cellmesh.scenario.generator import populate_scenario
+from cellmesh.scenario.ground import describe_ground_caveat
 from cellmesh.scenario.loading import load_scenario
 from cellmesh.scenario.model import Link
 from cellmesh.simulation.forking import fork_process
@@ -83,8 +83,8 @@ def test_report_of_a_failing_valley_does_not_praise_it(history):
 def test_flat_ground_caveat_covers_the_pairs_that_are_not_listed():
     scenario = create_layout([create_node(name, 0) for name in "abc"])
     links = (Link(0, 1, 100), Link(0, 2, 100), Link(1, 2, 100))
-    assert "links.csv does not list" in describe_flat_ground(replace(scenario, links=links[:2]))
-    assert describe_flat_ground(replace(scenario, links=links)) == ""
+    assert "links.csv does not list" in describe_ground_caveat(replace(scenario, links=links[:2]))
+    assert describe_ground_caveat(replace(scenario, links=links)) == ""
 
 
 @pytest.mark.parametrize("has_earlier_columns", [False, True])

@@ -45,6 +45,8 @@ def test_run_keeps_its_terrain_in_the_output_and_on_a_remote_host(tmp_path, monk
         json.loads((tmp_path / name / "summary.json").read_text()) for name in ("local", "remote")
     )
     assert local["history_sha256"] == remote["history_sha256"]
+    page = (tmp_path / "local/report.html").read_text()
+    assert "Longley-Rice" in page and "flat ground" not in page
     assert (local["intended_delivery_ratio"], local["message_delivery_ratio"]) == (0.5, 1)
     write_geotiff(tmp_path / "local/scenario/dem.tif", 0 * create_ridge())
     assert "dem.tif has changed" in run_command("check", tmp_path / "local", expected_status=2)
@@ -73,5 +75,5 @@ def test_live_mesh_resumes_on_its_terrain_and_nodes_load_no_terrain_library(tmp_
 def test_flat_ground_is_stated_and_loads_no_terrain_library(monkeypatch):
     monkeypatch.setenv("PYTHONPROFILEIMPORTTIME", "1")
     output = run_command("coverage", "crew")
-    assert "on flat ground" in output and "assumes FLAT GROUND" in output
+    assert "on flat ground" in output and "assumes flat ground" in output
     assert "numpy" in output and not [name for name in HEAVY_LIBRARIES if name in output]

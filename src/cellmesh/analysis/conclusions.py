@@ -6,7 +6,6 @@ from collections.abc import Iterable, Mapping, Sequence
 from cellmesh.analysis.metrics.percentiles import Figures
 from cellmesh.analysis.report.formatting import format_count, format_duration, format_share
 from cellmesh.analysis.verdicts import Outcome
-from cellmesh.scenario.model import Scenario
 
 MAX_NAMED_NODE_COUNT = 5
 
@@ -57,15 +56,3 @@ def describe_outcomes(outcomes: Iterable[str], intended_delivery_ratio: float) -
             f"Promises, which cover only nodes in contact: {tally}."
         )
     return "Every promise was kept." if counts.keys() == {Outcome.KEPT} else f"Promises: {tally}."
-
-
-def describe_flat_ground(scenario: Scenario) -> str:
-    """Return the caveat that belongs beside every verdict, or "" if no link assumes flat ground."""
-    node_count = len(scenario.nodes)
-    if len(scenario.links) == node_count * (node_count - 1) // 2:
-        return ""
-    scope = " for each pair of nodes that links.csv does not list" if scenario.links else ""
-    return (
-        f"This assumes flat ground{scope}. "
-        "Real hills block links that are counted here, so coverage may be much worse."
-    )

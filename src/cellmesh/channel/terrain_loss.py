@@ -130,7 +130,8 @@ class TerrainLoss:
         along_cm = travel_cm - start_cm + speeds * (node_times_us - self._times_us[waypoints])
         nearest_cm = start_cm + np.rint(along_cm / ANCHOR_SPACING_CM) * ANCHOR_SPACING_CM
         np.minimum(nearest_cm, self._travel_cm[self._last_waypoints], out=nearest_cm)
-        return np.where(speeds > 0, nearest_cm, travel_cm)
+        anchors: Floats = np.where(speeds > 0, nearest_cm, travel_cm)
+        return anchors
 
     def locate_anchors(self, anchors: Floats | Integers) -> Floats:
         """Return the antennas at `anchors`, as `TerrainModel.locate_antennas` does."""
@@ -143,7 +144,6 @@ class TerrainLoss:
         """Return the gain relative to free space. The arguments broadcast to two dimensions."""
         arguments = (firsts, first_anchors, seconds, second_anchors)
         shape = np.broadcast_shapes(*(each.shape for each in arguments))
-        factors: Floats
         factors, misses = _read_cache(
             self._cache, *(np.broadcast_to(each.astype(np.int64), shape) for each in arguments)
         )

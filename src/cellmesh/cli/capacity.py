@@ -1,8 +1,7 @@
 """`cellmesh capacity`: the most radios or messages that each protocol serves."""
 
-from collections.abc import Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING
 
 import click
 from click.core import ParameterSource
@@ -13,7 +12,6 @@ from cellmesh.cli.scenario_options import load_edited_scenario, without_option
 from cellmesh.cli.terminal import escape_text, format_table
 from cellmesh.errors import InputError
 from cellmesh.node.protocols import DEFAULT_PROTOCOL
-from cellmesh.scenario.limits import MAX_SEED
 from cellmesh.scenario.model import Scenario, Settings
 
 if TYPE_CHECKING:
@@ -26,21 +24,6 @@ DEFAULT_RADIO_COUNTS = (
 )
 
 
-def create_list_parser(
-    parse_item: Callable[[str], Any], description: str
-) -> Callable[[click.Context, click.Parameter, str | None], list[Any]]:
-    def parse_list(
-        _context: click.Context, _option: click.Parameter, text: str | None
-    ) -> list[Any]:
-        try:
-            return [] if text is None else sorted(set(map(parse_item, text.split(","))))
-        except click.BadParameter:
-            message = f"{text!r} is not a comma-separated list of {description}"
-            raise click.BadParameter(message) from None
-
-    return parse_list
-
-
 @click.command("capacity")
 @click.argument("scenario_source", metavar="[SCENARIO]", required=False)
 @output_option
@@ -48,30 +31,23 @@ def create_list_parser(
 @click.option(
     "--radios",
     "radio_counts",
-    callback=create_list_parser(click.INT, "integers"),
+    callback=experiment.create_list_parser(click.INT, "integers"),
     metavar="N[,N]",
     help="The sizes of the generated valleys.  [default: 21 sizes from 10 to 960]",
 )
 @click.option(
     "--radio-factors",
-    callback=create_list_parser(click.FLOAT, "numbers"),
+    callback=experiment.create_list_parser(click.FLOAT, "numbers"),
     metavar="F[,F]",
     help="The multiples of SCENARIO's radios to try.  [default: 0.5,1,1.5,2,3,4]",
 )
 @click.option(
     "--message-factors",
-    callback=create_list_parser(click.FLOAT, "numbers"),
+    callback=experiment.create_list_parser(click.FLOAT, "numbers"),
     metavar="F[,F]",
     help="Try these multiples of SCENARIO's messages instead.",
 )
-@click.option(
-    "--seeds",
-    default="1,2,3",
-    callback=create_list_parser(click.IntRange(0, MAX_SEED), f"integers from 0 to {MAX_SEED}"),
-    metavar="N[,N]",
-    show_default=True,
-    help="Each size runs once with each seed.",
-)
+@experiment.create_seeds_option("1,2,3", "Each size runs once with each seed.")
 @without_option
 @click.option(
     "--duration",

@@ -2,6 +2,7 @@
 
 import dataclasses
 import json
+import textwrap
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -11,7 +12,7 @@ import click
 from cellmesh.cli.scenario_options import load_edited_scenario, seed_option, without_option
 from cellmesh.cli.terminal import escape_text, format_table
 from cellmesh.errors import InputError
-from cellmesh.planning.ground import describe_ground, describe_uncertainty
+from cellmesh.scenario.ground import describe_ground, describe_ground_caveat
 from cellmesh.scenario.model import COVERAGE_SEED_COUNT
 
 if TYPE_CHECKING:
@@ -213,7 +214,7 @@ def coverage_command(
     max_row_count = None if lists_all else DEFAULT_ROW_COUNT
     sections = [
         f"{title}, all running. Sampled times: {coverage.sample_count // seed_count}.",
-        describe_uncertainty(scenario),
+        textwrap.fill(describe_ground_caveat(scenario), 100),
         *_iterate_sections(coverage, max_row_count),
         *_iterate_source_sections(sources, max_row_count),
         _format_links(
@@ -229,4 +230,4 @@ def coverage_command(
         "Percentages are shares of the times and seeds, and repeaters' figures are mean counts of "
         "radios.\nA link needs a margin of 3 dB.",
     ]
-    click.echo("\n\n".join(sections))
+    click.echo("\n\n".join(filter(None, sections)))

@@ -1,9 +1,9 @@
-"""What `cellmesh compare` and `cellmesh capacity` share: options, progress and exit status."""
+"""What `cellmesh compare`, `capacity` and `sites` share: options, progress and exit status."""
 
 import contextlib
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import click
 from click.decorators import FC
@@ -12,6 +12,9 @@ from cellmesh.cli.protocol_type import PROTOCOL_HELP, parse_protocol
 from cellmesh.cli.run_output import select_output_directory
 from cellmesh.cli.terminal import escape_text
 from cellmesh.node.protocols import PROTOCOLS
+from cellmesh.scenario.limits import MAX_SEED
+from cellmesh.scenario.model import Scenario
+from cellmesh.scenario.presets import resolve_preset_name
 
 if TYPE_CHECKING:
     from cellmesh.planning.cases import CaseResult
@@ -33,6 +36,47 @@ def create_protocol_option(default_help: str) -> Callable[[FC], FC]:
     )
 
 
+def create_list_parser(
+    parse_item: Callable[[str], Any], description: str
+) -> Callable[[click.Context, click.Parameter, str | None], list[Any]]:
+    def parse_list(
+        _context: click.Context, _option: click.Parameter, text: str | None
+    ) -> list[Any]:
+        try:
+            return [] if text is None else sorted(set(map(parse_item, text.split(","))))
+        except click.BadParameter:
+            message = f"{text!r} is not a comma-separated list of {description}"
+            raise click.BadParameter(message) from None
+
+    return parse_list
+
+
+def create_seeds_option(default: str | None, help_text: str) -> Callable[[FC], FC]:
+    return click.option(
+        "--seeds",
+        default=default,
+        callback=create_list_parser(click.IntRange(0, MAX_SEED), f"integers from 0 to {MAX_SEED}"),
+        metavar="N[,N]",
+        show_default=True,
+        help=help_text,
+    )
+
+
+def _parse_presets(
+    _context: click.Context, _option: click.Parameter, texts: tuple[str, ...]
+) -> list[str]:
+    names = (resolve_preset_name(name) for text in texts for name in text.split(","))
+    return list(dict.fromkeys(names))
+
+
+preset_option = click.option(
+    "--preset",
+    "preset_names",
+    multiple=True,
+    callback=_parse_presets,
+    metavar="NAME[,NAME]",
+    help="Also try these modem presets, such as LongFast.",
+)
 jobs_option = click.option(
     "--jobs", "job_count", type=click.IntRange(1, 1024), help="Parallel runs.  [default: all cores]"
 )
@@ -48,12 +92,29 @@ def open_experiment(output_directory: Path | None, default_name: str) -> Iterato
         yield directory
 
 
+def add_missing_messages(scenario: Scenario) -> Scenario:
+    """Leave the radios where they are."""
+    from cellmesh.scenario.generator import populate_scenario
+
+    if scenario.messages:
+        return scenario
+    click.echo(
+        "The scenario has no messages, so some are added as by `cellmesh generate`.", err=True
+    )
+    return populate_scenario(scenario, moving_share=0)
+
+
 def print_progress(result: "CaseResult") -> None:
     description = escape_text(result.case.describe())
     click.echo(f"Ran {description} in {result.summary['wall_time_s']:.0f} s", err=True)
 
 
-def finish_experiment(directory: Path, text: str, results: Iterable["CaseResult"]) -> None:
+def finish_experiment(
+    directory: Path,
+    text: str,
+    results: Iterable["CaseResult"],
+    contents: str = "Table, chart, and each run's options and summary",
+) -> None:
     """Print and save `text`. Exit with status 1 if a protocol that makes promises broke one."""
     from cellmesh.analysis.checker import BROKEN_PROMISE_EXIT_STATUS, PROMISE_KEYS
 
@@ -62,6 +123,6 @@ def finish_experiment(directory: Path, text: str, results: Iterable["CaseResult"
         counts = ", ".join(f"{key}={summary[key]}" for key in PROMISE_KEYS if summary[key])
         text += f"\nA promise is broken by {escape_text(case.describe())}: {counts}"
     (directory / TABLE_FILE_NAME).write_text(text + "\n", encoding="utf-8")
-    click.echo(f"{text}\n\nTable, chart, and each run's options and summary: {directory}")
+    click.echo(f"{text}\n\n{contents}: {directory}")
     if broken_results:
         raise SystemExit(BROKEN_PROMISE_EXIT_STATUS)

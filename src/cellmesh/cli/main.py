@@ -22,6 +22,7 @@ COMMAND_MODULES = {
     "compare": "compare",
     "capacity": "capacity",
     "coverage": "coverage",
+    "sites": "sites",
     "import": "import_nodes",
     "generate": "generate",
     "soak": "soak",

@@ -122,11 +122,11 @@ def run_command(
                 report_progress=report_progress,
                 started_at=started_at,
             )
-    from cellmesh.analysis.conclusions import describe_flat_ground
     from cellmesh.analysis.summary_table import print_result
+    from cellmesh.scenario.ground import describe_ground_caveat
 
     print_result(result)
-    if caveat := describe_flat_ground(scenario):
+    if caveat := describe_ground_caveat(scenario):
         click.echo(caveat)
     _warn_of_duty_cycles(**result.summary["duty_cycle_limit"])
     click.echo(f"Summary and history: {directory}")

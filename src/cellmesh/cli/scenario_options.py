@@ -34,7 +34,6 @@ def load_edited_scenario(
     name_lists: tuple[str, ...],
     duration_s: float | None = None,
 ) -> "Scenario":
-    from cellmesh.scenario.editing import remove_nodes
     from cellmesh.scenario.limits import MAX_DURATION_S, MAX_SEED
     from cellmesh.scenario.loading import load_scenario
 
@@ -48,11 +47,15 @@ def load_edited_scenario(
         if seed > MAX_SEED:
             raise InputError(f"--seed {seed} exceeds {MAX_SEED}")
         scenario = scenario.replace_seed(seed)
-    if name_lists:
-        names = [
-            name.strip()
-            for text in name_lists
-            for name in ([text] if text in scenario.node_index_by_name else text.split(","))
-        ]
-        scenario = remove_nodes(scenario, names)
-    return scenario
+    return remove_listed_nodes(scenario, name_lists) if name_lists else scenario
+
+
+def remove_listed_nodes(scenario: "Scenario", name_lists: tuple[str, ...]) -> "Scenario":
+    from cellmesh.scenario.editing import remove_nodes
+
+    names = [
+        name.strip()
+        for text in name_lists
+        for name in ([text] if text in scenario.node_index_by_name else text.split(","))
+    ]
+    return remove_nodes(scenario, names)

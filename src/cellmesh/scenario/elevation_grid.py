@@ -139,9 +139,9 @@ def confine_nodes(nodes: Sequence[Node], original: Scenario) -> tuple[Node, ...]
     if not original.settings.terrain:
         return tuple(nodes)
     grid = decode_elevations(original.settings.terrain)
-    coordinates = _list_coordinates(nodes)[1]
+    coordinates = list_coordinates(nodes)[1]
     positions = grid.locate_cells(*coordinates.T)
-    known_positions = grid.locate_cells(*_list_coordinates(original.nodes)[1].T)
+    known_positions = grid.locate_cells(*list_coordinates(original.nodes)[1].T)
     if grid.covers_paths(np.hstack([positions, known_positions])):
         return tuple(nodes)
     centre = known_positions.mean(axis=1, keepdims=True)
@@ -161,7 +161,7 @@ def confine_nodes(nodes: Sequence[Node], original: Scenario) -> tuple[Node, ...]
     return tuple(confined_nodes)
 
 
-def _list_coordinates(nodes: Sequence[Node]) -> tuple[NDArray[np.int64], Floats]:
+def list_coordinates(nodes: Sequence[Node]) -> tuple[NDArray[np.int64], Floats]:
     """Return the node index, and (latitude, longitude), of each waypoint and stationary node."""
     paths = [[point[1:] for point in node.track] or [node.coordinates] for node in nodes]
     owners = np.repeat(np.arange(len(nodes)), [len(path) for path in paths])
@@ -169,7 +169,7 @@ def _list_coordinates(nodes: Sequence[Node]) -> tuple[NDArray[np.int64], Floats]
 
 
 def _validate_grid(grid: ElevationGrid, nodes: Sequence[Node]) -> None:
-    owners, coordinates = _list_coordinates(nodes)
+    owners, coordinates = list_coordinates(nodes)
     positions = grid.locate_cells(*coordinates.T)
     is_outside = ~grid.contains_positions(positions)
     if is_outside.any():

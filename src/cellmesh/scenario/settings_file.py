@@ -12,6 +12,7 @@ from cellmesh.scenario.elevation_file import ELEVATION_KEY, read_terrain_table
 from cellmesh.scenario.error_log import ErrorLog
 from cellmesh.scenario.limits import MAX_DURATION_S, MAX_SEED
 from cellmesh.scenario.model import REFERENCE_SENSITIVITY_DBM, Settings
+from cellmesh.scenario.presets import get_preset_values
 from cellmesh.scenario.source import Location, format_suggestion, quote_value, read_text
 
 # Dotted key -> (minimum, maximum), both inclusive.
@@ -61,7 +62,7 @@ class SettingsDocument:
             if key not in field_types:
                 candidates = [
                     *VALUE_RANGES,
-                    ELEVATION_KEY,
+                    *(ELEVATION_KEY, "radio.preset"),
                     *(prefix + name for name in field_types),
                 ]
                 self.errors.add_error(
@@ -99,6 +100,11 @@ def read_settings(path: Path) -> Settings:
         table = tomllib.loads(document.text)
     except (ValueError, RecursionError) as error:
         raise InputError(f"{path}: invalid TOML: {error}") from error
+    if isinstance(radio_table := table.get("radio"), dict) and "preset" in radio_table:
+        try:
+            table["radio"] = get_preset_values(radio_table.pop("preset")) | radio_table
+        except InputError as error:
+            raise document.locate_key("preset").create_error(str(error)) from error
     terrain_table = table.pop("terrain", {})
     settings: Settings = document.apply_table(Settings, table, "")
     document.errors.raise_errors()

@@ -7,7 +7,6 @@ import jinja2
 import msgspec
 
 from cellmesh.analysis.conclusions import (
-    describe_flat_ground,
     describe_outcomes,
     list_topology_rows,
 )
@@ -18,6 +17,7 @@ from cellmesh.analysis.report.opening import compose_opening
 from cellmesh.analysis.report.results import MessageRow, RunResults
 from cellmesh.analysis.verdicts import PROMISE_TEXTS
 from cellmesh.analysis.violations import UNAVOIDABLE_KINDS
+from cellmesh.scenario.ground import describe_ground_caveat
 from cellmesh.scenario.model import COVERAGE_SEED_COUNT, NodeKind
 
 GENERATOR_TAG = '<meta name="generator" content="cellmesh report">'
@@ -146,7 +146,7 @@ def render_report(results: RunResults) -> str:
             (each.outcome for each in results.summary.promises.values()),
             results.summary.intended_delivery_ratio,
         ),
-        flat_ground_caveat=describe_flat_ground(scenario),
+        ground_caveat=describe_ground_caveat(scenario),
         topology_rows=list_topology_rows(msgspec.structs.asdict(results.summary)),
         violations=[v for v in results.violations if v.kind not in UNAVOIDABLE_KINDS],
         layout=layout,
