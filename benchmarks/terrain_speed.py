@@ -1,6 +1,6 @@
 """Times a scenario on flat ground and on real hills, alternately.
 
-    python benchmarks/terrain_speed.py [--repeats N] [SCENARIO] [-- options of `cellmesh run`]
+    python benchmarks/terrain_speed.py [--repeats N] [--fine] [SCENARIO] [-- options of `cellmesh run`]
 
 The hills are those of the `jacksboro` example, mirrored until they cover the scenario.
 """
@@ -56,6 +56,7 @@ def time_run(directory, output_directory, run_options):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--fine", action="store_true", help="resample the hills to 30 m")
     parser.add_argument("scenario", nargs="?", default="millbrook")
     parser.add_argument("run_options", nargs="*")
     arguments = parser.parse_args()
@@ -63,6 +64,12 @@ if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as temporary:
         write_scenario(scenario, Path(temporary, "flat"))
         write_scenario(add_hills(scenario), Path(temporary, "hills"))
+        if arguments.fine:
+            path = Path(temporary, "hills", "hills.tif")
+            coarse_path = path.rename(Path(temporary, "coarse.tif"))
+            command = [Path(sys.executable).with_name("rio"), "warp", coarse_path, path]
+            options = ["--res", str(CELL_DEGREES / 3), "--resampling", "cubic"]
+            subprocess.run([*command, *options], check=True)
         for index in range(arguments.repeats):
             for name in ("flat", "hills"):
                 output_directory = Path(temporary, f"{name}-{index}")

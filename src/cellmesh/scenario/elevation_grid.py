@@ -185,7 +185,7 @@ def _validate_grid(grid: ElevationGrid, nodes: Sequence[Node]) -> None:
             descriptions[MAX_LISTED_NAME_COUNT:] = [f"and {omitted_count} more"]
         raise InputError(
             f"the file covers {grid.describe_extent()}; outside it: {', '.join(descriptions)}; "
-            "use a larger file, or join tiles with `rio merge`"
+            "use a larger file, or join tiles with `rio merge -f GTiff`"
         )
     if (voids := grid.find_voids(positions)).size:
         (latitude,), (longitude,) = grid.locate_coordinates(voids[:, :1])
