@@ -3,14 +3,16 @@
 import logging
 import re
 import tomllib
-from dataclasses import dataclass, fields, is_dataclass
+from dataclasses import dataclass, fields, is_dataclass, replace
 from pathlib import Path
 from typing import Any
 
 from cellmesh.errors import InputError
+from cellmesh.scenario.elevation_file import ELEVATION_KEY, read_terrain_table
 from cellmesh.scenario.error_log import ErrorLog
 from cellmesh.scenario.limits import MAX_DURATION_S, MAX_SEED
 from cellmesh.scenario.model import REFERENCE_SENSITIVITY_DBM, Settings
+from cellmesh.scenario.presets import get_preset_values
 from cellmesh.scenario.source import Location, format_suggestion, quote_value, read_text
 
 # Dotted key -> (minimum, maximum), both inclusive.
@@ -58,7 +60,11 @@ class SettingsDocument:
             location = self.locate_key(key)
             dotted_key = prefix + key
             if key not in field_types:
-                candidates = [*VALUE_RANGES, *(prefix + name for name in field_types)]
+                candidates = [
+                    *VALUE_RANGES,
+                    *(ELEVATION_KEY, "radio.preset"),
+                    *(prefix + name for name in field_types),
+                ]
                 self.errors.add_error(
                     location,
                     f"unknown key {quote_value(dotted_key)}"
@@ -94,8 +100,15 @@ def read_settings(path: Path) -> Settings:
         table = tomllib.loads(document.text)
     except (ValueError, RecursionError) as error:
         raise InputError(f"{path}: invalid TOML: {error}") from error
+    if isinstance(radio_table := table.get("radio"), dict) and "preset" in radio_table:
+        try:
+            table["radio"] = get_preset_values(radio_table.pop("preset")) | radio_table
+        except InputError as error:
+            raise document.locate_key("preset").create_error(str(error)) from error
+    terrain_table = table.pop("terrain", {})
     settings: Settings = document.apply_table(Settings, table, "")
     document.errors.raise_errors()
+    settings = replace(settings, terrain=read_terrain_table(terrain_table, document.locate_key))
     if settings.warmup_s >= settings.duration_s:
         raise document.locate_key(
             "duration_s" if "duration_s" in table else "warmup_s"
