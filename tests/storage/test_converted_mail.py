@@ -254,3 +254,11 @@ def test_message_to_others_that_a_delivered_message_names_is_not_awaited():
     last = Core("ana", create_format_5_values(sessions)).list_messages()[-1]
     assert (1, 2) in last.links
     assert Core("ben", values, [(1, 1), (2, 2)]).merge_records(last) == ["2.3"]
+
+
+def test_receipts_cover_runs_of_deliveries_and_no_missing_message(create_values):
+    sessions = {1: ["ben", "#all", "ben", "ben", "ben", "ben", "ben"]}
+    values = create_values(sessions, {1: 7}, lambda link: link[1] != 4)
+    ben = Core("ben", values, [(1, number) for number in (1, 2, 3, 5, 6, 7)])
+    receipts = ben.state.unacknowledged.values()
+    assert [(each.number, each.last_number) for each in receipts] == [(1, 3), (5, 7)]

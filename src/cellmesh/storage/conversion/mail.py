@@ -1,14 +1,14 @@
 """Conversion of rings, receipts, the states of sent messages, and what a reader has delivered."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from typing import Any
 
 from cellmesh.protocol.core.inbox import CURSOR_KEY_PREFIX, MAX_CURSOR_LIST_SIZE, Cursor, Gap
 from cellmesh.protocol.core.node_state import PENDING_RECEIPTS_KEY
 from cellmesh.protocol.core.outbox import CHAIN_KEY, SENT_KEY_PREFIX, Chain, SentMessage
 from cellmesh.protocol.core.owner import OWN_KEY_PREFIX
-from cellmesh.protocol.core.recipients import is_direct, map_recipient_names
+from cellmesh.protocol.core.recipients import map_recipient_names
 from cellmesh.protocol.core.records import LOSS, Link, Message, Receipt
 from cellmesh.protocol.core.store import MESSAGE_KEY_PREFIX, RECEIPT_KEY_PREFIX
 from cellmesh.protocol.effects import MessageDelivered
@@ -48,22 +48,20 @@ def convert_mail(
         ]
         values |= {_format_key(MESSAGE_KEY_PREFIX, each): each for each in messages}
         receipts = [
-            Receipt(*each[:3], ring.compute_max_stamp(each.link), each.number, each.recipient)
+            _create_receipt(ring, each)
             for each in ring.messages
-            if is_direct(each.recipient)
-            and (
-                each.id in receipt_ids
-                or each.link in delivered
-                or states.get(each.link) is WriteState.DELIVERED
-            )
-        ][-RING_SIZE:]
-        values |= {_format_key(RECEIPT_KEY_PREFIX, each): each for each in receipts}
+            if each.id in receipt_ids or states.get(each.link) is WriteState.DELIVERED
+        ]
+        # Other holders of a receipt drop it if they lack the message, which names the recipient.
+        own_receipts = _list_own_receipts(ring, delivered, member.address)[-RING_SIZE:]
+        pending_receipts += own_receipts
+        held_receipts = {each.key: each for each in (*receipts, *own_receipts)}
+        kept_receipts = sorted(held_receipts.values(), key=lambda each: each.rank)[-RING_SIZE:]
+        values |= {_format_key(RECEIPT_KEY_PREFIX, each): each for each in kept_receipts}
         if sender == member.address:
             states |= {each[1:3]: WriteState.DELIVERED for each in receipts if each[1:3] in states}
             values |= _convert_outbox(ring, messages, states)
         else:
-            # Its other holders drop a receipt if they lack the message, which names the recipient.
-            pending_receipts += [each for each in receipts if each.recipient == member.address]
             is_repeater = member.kind is NodeKind.REPEATER
             cursor = _create_cursor(ring, old_ring.state, list(delivered), is_repeater)
             values[f"{CURSOR_KEY_PREFIX}{sender}"] = cursor
@@ -72,6 +70,32 @@ def convert_mail(
 
 def _format_key(prefix: str, record: Message | Receipt) -> str:
     return f"{prefix}{record.owner}/{record.session_id}/{record.number}"
+
+
+def _create_receipt(ring: RingConverter, message: Message) -> Receipt:
+    stamp = ring.compute_max_stamp(message.link)
+    return Receipt(*message[:3], stamp, message.number, message.recipient)
+
+
+def _list_own_receipts(
+    ring: RingConverter, delivered_links: Container[Link], address: int
+) -> list[Receipt]:
+    """Return one receipt for each run of direct messages of which the inbox provably has all."""
+    receipts: list[Receipt] = []
+    run_end: Link | None = None
+    for each in ring.messages:
+        is_delivered = each.link in delivered_links
+        previous = each.number - 1 - each.skip_count * is_delivered
+        is_continued = run_end and run_end[0] == each.session_id and run_end[1] >= previous
+        if each.recipient != address:
+            run_end = each.link if is_continued else None
+        elif is_delivered:
+            first_number = receipts.pop().number if is_continued else each.number
+            receipts.append(_create_receipt(ring, each)._replace(number=first_number))
+            run_end = each.link
+        else:
+            run_end = None
+    return receipts
 
 
 def _read_sent_states(old: OldRecords, version: int, ring: RingConverter) -> dict[Link, WriteState]:
