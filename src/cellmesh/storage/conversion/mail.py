@@ -47,11 +47,7 @@ def convert_mail(
             )
         ]
         values |= {_format_key(MESSAGE_KEY_PREFIX, each): each for each in messages}
-        receipts = [
-            _create_receipt(ring, each)
-            for each in ring.messages
-            if each.id in receipt_ids or states.get(each.link) is WriteState.DELIVERED
-        ]
+        receipts = [_create_receipt(ring, each) for each in ring.messages if each.id in receipt_ids]
         # Other holders of a receipt drop it if they lack the message, which names the recipient.
         own_receipts = _list_own_receipts(ring, delivered, member.address)[-RING_SIZE:]
         pending_receipts += own_receipts
