@@ -45,10 +45,16 @@ with more sends and crashes, and every inbox was compared with the sends. The fi
 | Receipts spread by repair alone | With rings of 160 to 290 messages, 4 of 5 runs lacked some after 2,300 s | A reader sends them again |
 | One receipt for each message | 80 pending receipts delayed messages, and 1 of 5 runs got gap notices | One for each run of deliveries |
 
-RESULTS
+At the end, 155 of 160 runs (40 seeds; three releases, and `dd29bf4` upgraded by `f06650b`) had every message once, in order, with
+its receipt and no notice, a median of 170 s after the last start. Four gave gap notices while all other nodes were off, and
+one is the first limit below. In 10 runs with 160 to 290 messages of a sender, every message arrived once and without a notice.
 
 ## Limits
 
+- The migration of `f06650b` linked undelivered messages of `dd29bf4` in a holder's order of discovery. If that holder's copy
+  reaches a reader before the sender's, two sessions can still be delivered out of order.
+- In 2 of the 10 long runs, a sender lacked 4 or 5 receipts after 2,300 s, although the relays held them. Its topic still had
+  dozens of other differences.
 - A converted message that no relay has after the usual timeout gets a gap notice even while its sender is heard. It follows late.
 - As after any restart, a reader can get a gap notice for evicted messages that were all addressed to others.
 - The key that a walk-in's message carried is dropped. If its identity reached no other node, the message waits for that walk-in.
