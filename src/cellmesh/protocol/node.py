@@ -29,8 +29,8 @@ class CellNode:
     def __init__(self, boot: BootContext) -> None:
         self._context = NodeContext(boot)
         bodies = MessageBodies(boot.provisioning.private_key)
-        catch_up_us = get_slot_grid(self._context.network).catch_up_us
-        self._state = NodeState(self._context, bodies, catch_up_us)
+        grid = get_slot_grid(self._context.network)
+        self._state = NodeState(self._context, bodies, grid.catch_up_us, grid.gap_timeout_us)
         self._clock = self._state.clock
         self._gossip = Gossip(self._context, self._state)
         self._now_us = 0

@@ -36,6 +36,7 @@ RELAYS_PER_TURN = 2
 MIN_COLOUR_COUNT = 8  # A line of relays that hear two on either side needs 5; radios add some.
 MAX_COLOUR_COUNT = 20  # About as many repeaters as one radio hears.
 CATCH_UP_CYCLES = 3  # At a capture rate of 80%, under 1% of the owners lose so many reports.
+GAP_TIMEOUT_LAPS = 6  # Three attempts of a request and its answer.
 CLOCK_ERROR_US = 1_000  # Two clocks drift this far apart in 25 s.
 # The stored clock is at most this far behind a sent frame. A node that boots listens for at least
 # as long, so its neighbours refuse none of its frames as a replay.
@@ -80,6 +81,9 @@ class SlotGrid:
         # In this time, a node in contact gets evidence of each running owner.
         catch_up_us = SHUTDOWN_NOTICE_US + CATCH_UP_CYCLES * max(self.cycle_us, limited_us)
         self.catch_up_us = min(catch_up_us, GONE_TIMEOUT_US)
+        # In this time, a request for a message reaches a holder, and the message its reader.
+        gap_timeout_us = GAP_TIMEOUT_LAPS * self.turn_interval_us + CATCH_UP_CYCLES * self.cycle_us
+        self.gap_timeout_us = min(gap_timeout_us, GONE_TIMEOUT_US)
 
     def _lay_out_round(self, radio: RadioSettings, turn_count: int, turn_size_bytes: int) -> None:
         self.airtimes_us = airtimes_us = {

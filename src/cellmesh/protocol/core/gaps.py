@@ -26,7 +26,10 @@ class MissingMessages(NamedTuple):
 
 
 class GapPolicy:
-    def __init__(self, store: RecordStore, presence: Presence, inbox: Inbox) -> None:
+    def __init__(
+        self, store: RecordStore, presence: Presence, inbox: Inbox, timeout_us: int
+    ) -> None:
+        self.timeout_us = timeout_us
         self._store = store
         self._presence = presence
         self._inbox = inbox
@@ -70,6 +73,8 @@ class GapPolicy:
     def skip_expired_holes(self, sender: int, now_us: int) -> None:
         while (hole := self._find_first_hole(sender)) and self._is_below_ring(hole):
             self._inbox.skip_hole(hole, now_us)
+        if hole and sender not in self._awaited_us:
+            self.next_review_us = min(self.next_review_us, now_us)
 
     def resolve_message(self, message: Message, now_us: int) -> None:
         """Deliver `message`, which is about to be evicted, or give a gap notice for it."""
@@ -81,8 +86,9 @@ class GapPolicy:
 
     def review_holes(self, heard_us: int, now_us: int) -> None:
         """`heard_us` is the time of the last accepted frame."""
-        timeout_us = self._presence.catch_up_us
-        if now_us > self._reviewed_us + timeout_us:  # This node was paused, and has asked nobody.
+        if (
+            now_us > self._reviewed_us + self._presence.catch_up_us // 2
+        ):  # This node was paused, and has asked nobody.
             self._awaited_us.clear()
         self._reviewed_us, previous_us, self._awaited_us = now_us, self._awaited_us, {}
         inbox = self._inbox
@@ -116,10 +122,12 @@ class GapPolicy:
 
     def _may_give_up(self, hole: Hole, since_us: int, heard_us: int, now_us: int) -> bool:
         presence, sender = self._presence, hole.message.owner
-        timeout_us, loss = presence.catch_up_us, self._store.cells[LOSS][sender]
+        timeout_us, loss = self.timeout_us, self._store.cells[LOSS][sender]
         if now_us > max(since_us, heard_us) + GONE_TIMEOUT_US:
             return True  # No node is in range.
-        is_sender_heard = presence.heard_us[sender] > now_us - min(2 * timeout_us, GONE_TIMEOUT_US)
+        is_sender_heard = presence.heard_us[sender] > now_us - min(
+            2 * presence.catch_up_us, GONE_TIMEOUT_US
+        )
         is_own_send = not hole.is_recovered and (loss is None or loss.stamp < hole.message.stamp)
         if is_sender_heard and is_own_send:
             return False  # The sender holds it, or will say that it has lost a disk.

@@ -57,7 +57,13 @@ MIN_SITE_MOVE = 2  # In units of a site. Noise moves a rounded point by less.
 
 
 class NodeState:
-    def __init__(self, context: NodeContext, codec: BodyCodec, catch_up_us: int) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        codec: BodyCodec,
+        catch_up_us: int,
+        gap_timeout_us: int | None = None,
+    ) -> None:
         self._context = context
         self._start_session()
         self.clock = clock = MeshClock(context)
@@ -69,7 +75,7 @@ class NodeState:
         self.presence = Presence(context, clock, store, directory, catch_up_us)
         self._outbox = Outbox(context, clock, store, directory, codec)
         self._inbox = Inbox(context, store, directory, codec, self._publish_record)
-        self._gaps = GapPolicy(store, self.presence, self._inbox)
+        self._gaps = GapPolicy(store, self.presence, self._inbox, gap_timeout_us or catch_up_us)
         self._pending_receipts: dict[Key, Receipt] = {
             each.key: each for each in context.load_record(PENDING_RECEIPTS_KEY, (), list[Receipt])
         }
@@ -206,7 +212,7 @@ class NodeState:
         is_new = self.store.get_record(record.key) != old
         if record.owner == self._context.address or (is_new and self._pending_receipts):
             self._update_unacknowledged()
-        if isinstance(record, Message) and created_us < now_us - self.presence.catch_up_us:
+        if isinstance(record, Message) and created_us < now_us - self._gaps.timeout_us:
             self._gaps.repaired_us = now_us
         return is_new
 

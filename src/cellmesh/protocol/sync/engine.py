@@ -13,7 +13,7 @@ from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_U
 from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import ROW_KINDS, SITE, is_newer_cell
-from cellmesh.protocol.core.rows import TICK_US, Form, Row
+from cellmesh.protocol.core.rows import TICK_US, Row
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame, Framer, OutgoingFrame
 from cellmesh.protocol.sync.liveness import Liveness
@@ -619,9 +619,9 @@ class Gossip:
             return False
         since_us = now_us - LIVENESS_STEP_US - self.grid.cycle_us
         return any(
-            state.get_row(row.address, Form.FIX, now_us).tick > row.tick + 1
+            state.get_row(row.address, row.form, now_us).tick > row.tick + 1
             for row in rows
-            if row.form is Form.FIX and 0 < state.presence.heard_us[row.address] < since_us
+            if row.form and 0 < state.presence.heard_us[row.address] < since_us
         )
 
     def _return_lost_cells(self, row: Row, demand: float, now_us: int) -> None:

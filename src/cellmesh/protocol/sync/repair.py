@@ -26,6 +26,7 @@ from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.recipients import list_recipients, map_recipient_names
 from cellmesh.protocol.core.records import Message, Record, is_ring_ahead
+from cellmesh.protocol.core.rows import TICK_US
 from cellmesh.protocol.sync.index import (
     IndexEntry,
     RecordIndex,
@@ -158,7 +159,7 @@ class Repair:
             for record in entry.records:
                 if not entry_bits & ~bits:
                     self._offers.note_presence(record)
-                elif self.is_relay or topic != ROWS_TOPIC or not self._state.is_live(record.owner):
+                elif self.is_relay or topic != ROWS_TOPIC or self._is_silent(record.owner, now_us):
                     self._offer_record(record, demand, now_us)
         if not self.is_relay:
             return
@@ -259,6 +260,10 @@ class Repair:
         if differences or not self.is_relay:  # A relay may still differ from a third one.
             self._set_differences(item.topic, item.bounds[-1], item.bounds[0], differences, now_us)
 
+    def _is_silent(self, address: int, now_us: int) -> bool:
+        """An owner that is heard supplies its own rows."""
+        return self._state.presence.heard_us[address] < now_us - TICK_US - self._grid.cycle_us
+
     def _draw_delay_us(self, topic: int) -> int:
         """Return how long a radio leaves a request to the topic's other readers."""
         if self.is_relay:
@@ -304,7 +309,7 @@ class Repair:
             return
         self._awaited_topics.add(sender)
         max_interval_us = (
-            state.presence.catch_up_us // 4
+            grid.gap_timeout_us // 4
             if own_requests
             else MAX_REQUEST_INTERVAL_LAPS * grid.turn_interval_us
         )
