@@ -4,6 +4,7 @@ A message that a whole ring follows is given up at once. No reader can prove tha
 other, so that needs a timeout, which runs only while no holder is in prospect.
 """
 
+from itertools import chain
 from typing import NamedTuple
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
@@ -36,8 +37,14 @@ class GapPolicy:
         self._awaited_us: dict[int, dict[Link, int]] = {}  # By sender and hole: since when.
         self._lacked_us: dict[tuple[int, Link], int] = {}  # When a relay last lacked each too.
         self._reviewed_us = 0
-        self.repaired_us = 0  # When a frame last had an old message: some backlog is under repair.
+        # By sender: when a frame last had an old message of it, so that some backlog was under repair.
+        self._repaired_us: dict[int, int] = {}
         self.next_review_us = NEVER_US
+
+    def note_heard_message(self, sender: int, sent_us: int, is_new: bool, now_us: int) -> None:
+        """A sender's answers go in order, so one that this reader has is no sign of a lower one."""
+        if sent_us < now_us - self.timeout_us:
+            self._repaired_us[-1 if is_new else sender] = now_us
 
     def note_lacked_messages(self, missing: MissingMessages, now_us: int) -> None:
         for link in filter(missing.includes_link, self._awaited_us.get(missing.sender, ())):
@@ -134,7 +141,8 @@ class GapPolicy:
         if hole.link == hole.message.link and hole.message.body is not None:
             return now_us > since_us + GONE_TIMEOUT_US  # It cannot be decrypted.
         # In a large mesh some node is always in prospect, so the extension has a limit.
-        returns_us = (each for key, each in presence.returned_us.items() if key != sender)
-        prospect_us = min(max([self.repaired_us, *returns_us]), since_us + GONE_TIMEOUT_US)
+        signs = chain(presence.returned_us.items(), self._repaired_us.items())
+        prospect_us = max((time_us for address, time_us in signs if address != sender), default=0)
+        prospect_us = min(prospect_us, since_us + GONE_TIMEOUT_US)
         lacked_us = self._lacked_us.get((sender, hole.link), DISTANT_PAST_US)
         return now_us > max(since_us, prospect_us) + timeout_us and lacked_us > now_us - timeout_us

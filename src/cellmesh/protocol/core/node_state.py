@@ -212,8 +212,8 @@ class NodeState:
         is_new = self.store.get_record(record.key) != old
         if record.owner == self._context.address or (is_new and self._pending_receipts):
             self._update_unacknowledged()
-        if isinstance(record, Message) and created_us < now_us - self._gaps.timeout_us:
-            self._gaps.repaired_us = now_us
+        if isinstance(record, Message):
+            self._gaps.note_heard_message(record.owner, created_us, is_new, now_us)
         return is_new
 
     def note_held_elsewhere(self, record: Record) -> None:

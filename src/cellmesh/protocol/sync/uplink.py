@@ -6,7 +6,6 @@ one in each cycle and one for each answered request, so a failing channel carrie
 
 from cellmesh.protocol.access.backbone import SILENT_PARENT_LAPS, Backbone
 from cellmesh.protocol.access.congestion import RequestAdmission
-from cellmesh.protocol.access.contention import BUSY_ROUNDS
 from cellmesh.protocol.access.slots import REPORT_COUNT, SlotGrid, SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
@@ -43,7 +42,6 @@ STALE_STEPS = 8  # Evidence of this age has used up over half of the gone timeou
 MAX_UNHEARD_US = 7 * LIVENESS_STEP_US  # A liveness set has shown newer evidence by then.
 EVIDENCE_RETRY_US = LIVENESS_STEP_US
 BUSY_EVIDENCE_RETRY_US = 3 * LIVENESS_STEP_US  # Other unheard radios may keep the windows busy.
-MAX_BUSY_COUNT = 2  # Of the last ten windows. With more, messages are waiting for them.
 SPREAD_ROUNDS = 2  # An extra frame uses a random report slot of this many rounds.
 RETRY_LAPS = 1.2  # Every relay that captured a report has had its turn by then.
 SILENCE_FAILURE_COUNT = 3  # Added for such a silence. The link then costs more than a radio's.
@@ -88,7 +86,7 @@ class Uplink:
         return self._grid.find_report_slot(self._context.address, first_slot, member_count)
 
     def find_window(self, first_slot: int, now_us: int) -> int | None:
-        if now_us >= self._window_retry_us and self._are_windows_idle(first_slot):
+        if now_us >= self._window_retry_us and self.window.are_windows_idle(now_us):
             self._window_retry_us = NEVER_US
             if self.reporter.needs_window(now_us) and not self.window.backoff.is_congested(
                 first_slot
@@ -99,7 +97,7 @@ class Uplink:
             self._repair.unanswered_count >= MAX_UNANSWERED_COUNT
             and not self._backbone.is_relay
             and self._has_mail_requests(now_us)
-            and self._are_windows_idle(first_slot)
+            and self.window.are_windows_idle(now_us)
         ):
             self._request_window(now_us)
         if self.window.has_due_records(self._backbone.is_relay, now_us) or (
@@ -162,7 +160,9 @@ class Uplink:
     def review_evidence(self, now_us: int) -> None:
         """Use more idle windows than one in a long cycle, if this owner is about to expire."""
         slot = self._grid.find_next_slot(now_us + self._clock.offset_us)
-        retry_us = EVIDENCE_RETRY_US if self._are_windows_idle(slot) else BUSY_EVIDENCE_RETRY_US
+        retry_us = (
+            EVIDENCE_RETRY_US if self.window.are_windows_idle(now_us) else BUSY_EVIDENCE_RETRY_US
+        )
         # A distant repeater captures about one window in five, so the last minutes need the most.
         remaining_share = 2 * (1 - self.reporter.get_unheard_us(now_us) / GONE_TIMEOUT_US)
         if (
@@ -255,7 +255,7 @@ class Uplink:
             and not self.window.backoff.is_congested(slot)
         ):
             self._needs_window, self._window_row_us = True, now_us
-        if is_stale and self._are_windows_idle(slot):
+        if is_stale and self.window.are_windows_idle(now_us):
             self._request_evidence_window(now_us)
         return reporter.unechoed_row
 
@@ -364,9 +364,6 @@ class Uplink:
         # A radio that hears only one congested relay would otherwise never request its mail.
         is_mail = self._has_mail_requests(now_us)
         return (is_mail and not self._is_overloaded) or self.admission.is_admitted(is_mail)
-
-    def _are_windows_idle(self, slot: int) -> bool:
-        return self.window.backoff.count_busy_windows(slot, BUSY_ROUNDS) <= MAX_BUSY_COUNT
 
     def _is_window_free(self, round_count: int, now_us: int) -> bool:
         return now_us > self._window_row_us + round_count * self._grid.round_us

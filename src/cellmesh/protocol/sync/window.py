@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from cellmesh.protocol.access.contention import WindowBackoff
+from cellmesh.protocol.access.contention import BUSY_ROUNDS, WindowBackoff
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
@@ -16,6 +16,7 @@ from cellmesh.protocol.wire.frames import Fragment, Reservation, Update
 
 BACKLOG_RECORD_COUNT = 8  # Four windows, which is as long as it takes to get a turn.
 BACKLOG_RECEIPT_COUNT = 3  # A report has room for one receipt, and a window for this many.
+MAX_BUSY_COUNT = 2  # Of the last ten windows. With more, messages are waiting for them.
 CONTROL_PROBABILITY = 0.5  # Of a claim or a request. One event often gives two nodes one each.
 
 
@@ -59,6 +60,10 @@ class Window:
         """Return whether many records wait although a relay hears this radio."""
         record_count = len(self._state.unacknowledged) + len(self._offers.list_due_records(now_us))
         return record_count >= BACKLOG_RECORD_COUNT and now_us < self._echoed_us + self._settle_us
+
+    def are_windows_idle(self, now_us: int) -> bool:
+        slot = self._grid.find_next_slot(now_us + self._state.clock.offset_us)
+        return self.backoff.count_busy_windows(slot, BUSY_ROUNDS) <= MAX_BUSY_COUNT
 
     def count_own_messages(self) -> int:
         return sum(isinstance(each, Message) for each in self._state.unacknowledged.values())
@@ -138,7 +143,11 @@ class Window:
                 # An extra frame shares its slot with a report, so a receipt gets a lap for those.
                 receipt_count += 1
                 is_overdue = now_us > since_us + self._grid.lap_us + self._grid.round_us
-                if is_overdue or receipt_count >= BACKLOG_RECEIPT_COUNT:
+                is_due = is_overdue or receipt_count >= BACKLOG_RECEIPT_COUNT
+                # A burst of messages to one node makes as many receipts, which must not delay it.
+                if is_due and (
+                    self.are_windows_idle(now_us) or now_us > since_us + self._grid.catch_up_us
+                ):
                     yield since_us
             elif not (isinstance(record, Cell) and record.kind == SITE):
                 yield now_us if isinstance(record, Cell) and record.kind == END else since_us
