@@ -15,7 +15,7 @@ from audit.attach import Attachment
 from audit.checks.final_states import check_final_states
 from audit.checks.index import RecordIndex
 from audit.report import check_record
-from cellmesh.client.model import InboxGap
+from cellmesh.client.model import CellWrite, InboxGap
 from tests.support.live_mesh import RADIOS, REPEATER, LiveMesh, wait_until
 
 NODE_NAMES = (REPEATER, *RADIOS)
@@ -82,12 +82,13 @@ def plant_defect(index, kind):
         views = [replace(view, display_name=replace(view.display_name, **fields))]
         index.reads[reader, "poll"].append(replace(poll, views=views))
 
-    if kind == "older_version_shown":
-        first = next(each.result for each in index.writes[view.name, "display_name"] if each.result)
-        assert first.version != view.display_name.version
-        show_display_name(version=first.version, value=first.value)
-    elif kind == "version_number_decreased":
+    if kind == "version_number_decreased":
         show_display_name(version=replace(view.display_name.version, epoch=-1))
+    elif kind == "older_version_shown":  # Its owner reported it first, whatever its numbers.
+        version = replace(view.display_name.version, sequence=2**40)
+        write = CellWrite("display_name", view.display_name.value, version, "pending")
+        index.cell_updates.append((view.name, -1.0, write))
+        show_display_name(version=version)
     elif kind in ("unwritten_value", "version_with_two_values"):
         show_display_name(value="forged")
     elif kind == "confirmed_write_lost":
