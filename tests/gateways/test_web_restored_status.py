@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from cellmesh.live.cell_mirror import remove_cell_mirror
 from tests.support.gateways import read_page_radios, run_gateway
 from tests.support.live_mesh import TIMEOUT_S, LiveMesh, restore_node_afterwards, wait_until
@@ -86,9 +84,6 @@ def test_status_from_the_mirror_replaces_the_logged_one(tmp_path):
             assert read_page_radios(gateway)["ana"]["status"] == "need help"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-restored-owner-shows-old-value.md"
-)
 def test_status_from_the_mirror_replaces_the_logged_one_after_another_restart(tmp_path):
     with LiveMesh(tmp_path) as mesh:
         mesh.run_drill("partition", "ana")
