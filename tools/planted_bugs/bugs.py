@@ -104,8 +104,8 @@ PLANTED_BUGS = (
     PlantedBug(
         "keep an end in force after its owner's next boot",
         "core/presence.py",
-        "return end if self.heard_us[address] <= end_us + END_MARGIN_US else None",
-        "return end",
+        "return end if self.heard_us[address] <=",
+        "return end if True or self.heard_us[address] <=",
     ),
     PlantedBug(
         "never report an owner gone that is catching up",
