@@ -57,7 +57,8 @@ class GapPolicy:
         max_number = max((each.number for each in blocked), default=0)
         links: set[Link] = set()
         for hole in inbox.list_holes([m for m in blocked if needs_all or inbox.is_addressed(m)]):
-            if hole.link not in ring or hole.message.body is None:
+            is_missing = hole.link not in ring or hole.message.body is None
+            if is_missing and not self._is_below_ring(hole):
                 session_id, number = hole.link
                 links.add(hole.link)
                 min_number = max(max_number, number) - RING_SIZE + 1

@@ -41,6 +41,7 @@ from cellmesh.protocol.wire.frames import (
     Update,
 )
 
+from cellmesh.protocol.xp import X
 MIN_RECORD_SIZE_BITS = 24  # A header that follows another of its session.
 READER_TIMEOUT_CYCLES = 8  # A reader whose reports arrive half the time is then rarely forgotten.
 REQUEST_SIZE_BITS = 60
@@ -57,6 +58,12 @@ OVERDUE_SHARE = 0.15  # Of any turn: the most that overdue evidence takes ahead 
 MAIL_ANSWER_SHARE = 0.8
 CELL_ANSWER_SHARE = 0.35
 REQUEST_SHARE = 0.4
+# Among many relays, answers that displace rows spend a budget. A heal fits into its capacity, and a
+# stream of new radios, each of which lacks all earlier mail, gets only its rate.
+ANSWER_RATE_SHARE = X("RATE",0.15)  # Of each turn.
+ANSWER_CAPACITY_TURNS = X("CAP",3)
+MAX_HEADER_COUNT = 8  # Before an answer.
+PUSH_HEADER_COUNT = int(X("PH",0))
 REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pushed records.
 MAX_WHOLE_SHARE = 0.45  # Of a turn. A longer record may be sent in fragments.
 IDLE_SUMMARY_COUNT = 4
@@ -87,6 +94,8 @@ class Relay:
         self._sent_turns: deque[tuple[int, list[Key]]] = deque(maxlen=grid.colour_count)
         self._own_queued_us: dict[Key, int] = {}
         self._end_repeats_us: dict[Cell, int] = {}
+        self._turn_bits = 8 * grid.sizes_bytes[SlotKind.TURN]
+        self._answer_budget_bits = ANSWER_CAPACITY_TURNS * self._turn_bits
         self._unsent_message_count = 0  # Those that the last turn left.
         self.queue = GossipQueue(grid.round_us, grid.turn_interval_us)
         self.acknowledgements = PendingAcknowledgements(state.store)
@@ -243,10 +252,6 @@ class Relay:
     ) -> None:
         """`due_bits` is the size of what waits behind. It keeps the room beyond repair's share."""
         repair, rng = self._repair, self._context.rng
-
-        def reserve_bits(share: float) -> int:
-            return min(due_bits, int(body.free_bits * (1 - share)))
-
         # Known differences mostly go first: finding more of them does not shorten a backlog.
         are_answers_first = rng.random() > REPAIR_FIRST_SHARE
         mail = [item for item in answers if not isinstance(item.record, Cell)]
@@ -254,8 +259,8 @@ class Relay:
         classes = [(mail, MAIL_ANSWER_SHARE), (cells, CELL_ANSWER_SHARE)]
         if rng.random() < CELL_ANSWER_SHARE:
             classes.reverse()
-        for items, share in classes if are_answers_first else ():
-            self._add_items(body, items, reserve_bits(share), Purpose.REPAIR)
+        if are_answers_first:
+            self._add_answers(body, classes, due_bits)
         repair.add_requests(
             body, int(body.free_bits * (1 - REQUEST_SHARE)) if due_bits else 0, now_us
         )
@@ -267,9 +272,28 @@ class Relay:
             body, self._list_topics(now_us), summary_count, min_score, now_us
         )
         if rng.random() * (1 + self._liveness.relay_count) < (1 if is_idle else 0.25):
-            repair.add_sweep(body, reserve_bits(REQUEST_SHARE))
-        for items, share in () if are_answers_first else classes:
-            self._add_items(body, items, reserve_bits(share), Purpose.REPAIR)
+            repair.add_sweep(body, min(due_bits, int(body.free_bits * (1 - REQUEST_SHARE))))
+        if not are_answers_first:
+            self._add_answers(body, classes, due_bits)
+
+    def _add_answers(
+        self, body: FrameBody, classes: list[tuple[list[QueuedItem], float]], due_bits: int
+    ) -> None:
+        self._answer_budget_bits = min(
+            self._answer_budget_bits + ANSWER_RATE_SHARE * self._turn_bits,
+            ANSWER_CAPACITY_TURNS * self._turn_bits,
+        )
+        is_budgeted = self.queue.has_parallel_paths() and due_bits >= body.free_bits
+        for items, share in classes:
+            answer_bits = share * body.free_bits
+            if is_budgeted and not any(item.is_pushed and not item.is_sent for item in items):
+                answer_bits = min(answer_bits, self._answer_budget_bits)
+            if answer_bits > 0:
+                repair_bits = body.purpose_sizes_bits[Purpose.REPAIR]
+                reserved_bits = min(due_bits, int(body.free_bits - answer_bits))
+                self._add_items(body, items, reserved_bits, Purpose.REPAIR)
+                spent_bits = body.purpose_sizes_bits[Purpose.REPAIR] - repair_bits
+                self._answer_budget_bits -= spent_bits * is_budgeted
 
     def _list_topics(self, now_us: int) -> list[int]:
         """Return the topics of the readers in range. Rows are compared only while none changes."""
@@ -324,6 +348,23 @@ class Relay:
                 sizes_bits.append(body.count_bits(create_update(self._state, item.record)))
         return sizes_bits
 
+    def _add_headers(
+        self, body: FrameBody, message: Message, purpose: Purpose | None, reserved_bits: int
+    ) -> None:
+        """A channel's readers wait to learn that the direct messages before it are for others."""
+        if message.body is None or is_direct(message.recipient):
+            return
+        ring = self._state.store.rings[message.owner]
+        link = next(iter(message.links), None)
+        for _ in range(MAX_HEADER_COUNT if purpose else PUSH_HEADER_COUNT):
+            if link not in ring or ring[link].recipient == message.recipient:
+                return
+            header = ring[link]._replace(body=None)
+            if not body.add_item(create_update(self._state, header), purpose, reserved_bits):
+                return
+            previous = (header.session_id, header.number - 1)
+            link = previous if header.skip_count else next(iter(header.links), None)
+
     def _add_items(
         self,
         body: FrameBody,
@@ -342,6 +383,8 @@ class Relay:
             if body.add_item(update, item_purpose, item_reserve_bits):
                 item.offset = 0
                 self.queue.note_send(item, 1)
+                if isinstance(item.record, Message):
+                    self._add_headers(body, item.record, item_purpose, item_reserve_bits)
             elif body.count_bits(update) > max_whole_bits and (
                 fragment := self._fragmenter.add_fragment(
                     body, update, item.offset, item_purpose, item_reserve_bits
