@@ -1,4 +1,4 @@
-# The last positions of a dead crew reach a returning reader slowly (narrowed, open)
+# The last positions of a dead crew reach a returning reader slowly
 
 **Found by** an independent tester (a model), review of the protocol fixes. beee6b0 does not publish these positions.
 
@@ -45,3 +45,6 @@ that needs a new wire item.
 **Tests.** In tests/protocol/test_late_position.py: the expected failure `test_positions_reach_a_reader_that_returns_before_the_gone_reports`,
 `test_positions_of_a_dead_crew_reach_a_returning_reader_in_ten_minutes`,
 `test_repeater_publishes_one_position_per_interval_after_most_radios_die` and `test_pair_out_of_range_publishes_few_positions_of_gone_owners`.
+
+**Closed by the new core.** Rows are stored and repaired like other records, so a reader asks for the positions that it lacks.
+The test is `test_positions_reach_a_reader_that_returns_before_the_gone_reports` in tests/protocol/test_late_position.py.

@@ -26,3 +26,6 @@ further bit. A relay now recognizes a repeated request by its solution, because 
 took 14.1, 13.3 and 14.3 s of CPU instead of 14.2, 12.9 and 13.5 s, on a loaded machine, with equal message delays.
 
 **Tests.** tests/field_faults/test_returning_reader.py.
+
+**Replaced by the new core.** Repair no longer solves a digest: only an exact record changes a store.
+The test is `test_reader_gets_120_missed_messages_and_the_next_one` in tests/field_faults/test_returning_reader.py.

@@ -1,4 +1,4 @@
-# A gap notice for a message that a silent holder still has (open)
+# A gap notice for a message that a silent holder still has
 
 **Found by** the fault search (seeds 500349, 500529, 1001257, 1130832 and 1132077).
 
@@ -21,3 +21,6 @@ would be withheld for 15 minutes; two tests in tests/soak/test_regressions.py re
 
 **Tests.** In tests/soak/test_regressions.py, `test_no_gap_notice_while_the_only_holder_is_behind_a_lossy_link` is an
 expected failure. `test_silent_holder_looks_dead_and_its_message_is_shown_later` compares the two runs.
+
+**No longer an open bug.** It is one of the [undecidable cases](../docs/guarantees.md#undecidable-cases), and has a defined behaviour.
+The test is `test_message_of_a_holder_behind_a_lossy_link_follows_its_gap_notice` in tests/soak/test_regressions.py.

@@ -22,4 +22,4 @@ any other request. Only a relay's digest postpones an audit.
 **Cost.** One digest in a turn for each audit.
 
 **Test.** `test_held_message_is_delivered_when_audits_collide_in_report_slots` in
-[test_held_messages.py](../tests/protocol/test_held_messages.py).
+tests/protocol/test_held_messages.py, which was removed with the audits.

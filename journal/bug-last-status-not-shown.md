@@ -53,3 +53,6 @@ owner's death. Each reader must end with the last status and position that any d
 On `beee6b0`, 26 of its first 40 seeds fail. [One case](bug-wiped-owner-last-position.md) is open.
 
 **Tests.** That search, tests/protocol/test_last_status.py and tests/gateways/test_unverified_cells.py.
+
+**No longer an open bug.** It is one of the [undecidable cases](../docs/guarantees.md#undecidable-cases), and has a defined behaviour.
+The test is `test_reader_that_boots_after_the_stop_has_the_last_status_only_as_last_known` in tests/protocol/test_last_status.py.

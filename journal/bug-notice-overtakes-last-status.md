@@ -1,4 +1,4 @@
-# A shutdown notice overtook the last status (narrowed, open)
+# A shutdown notice overtook the last status
 
 **Found by** the audit, as `last_write_not_shown`, in two runs of `crew`.
 
@@ -28,3 +28,6 @@ messages, a repeater that has just restarted, and four other radios that write a
 
 **Tests.** In tests/protocol/test_uplink.py: `test_notice_reserves_a_window_for_the_last_status`, and the expected failure
 `test_last_status_precedes_the_gone_report_although_its_windows_are_lost`.
+
+**Closed by the new core.** The notice has a hash of the last status. A reader waits up to 80 s for it, and otherwise reports `is_last_write_missing`. The status can still be late.
+The test is `test_gone_report_follows_the_last_status_or_says_that_it_is_missing` in tests/protocol/test_uplink.py.

@@ -28,3 +28,6 @@ snapshot, wipe, write, restore" without an outage gives the owner the same disk 
 
 **Tests.** In tests/protocol/test_write_order.py, `test_clock_change_after_a_write_was_returned_does_not_decide_its_order` and
 `test_outage_of_all_nodes_does_not_favour_the_earlier_position`. Its case of a wipe with clockless readers is an expected failure.
+
+**Closed by the new core.** The owner dates a write that no contact followed by its wall clock, and every node shows the later one.
+The test is `test_outage_of_all_nodes_does_not_favour_the_earlier_position` in tests/protocol/test_write_order.py.

@@ -1,4 +1,4 @@
-# A message of a lost disk is overtaken, and neither it nor a notice comes in time (open in part)
+# A message of a lost disk is overtaken, and neither it nor a notice comes in time
 
 **Found by** the fault search, as `loss_without_gap_notice` (seeds 4052100, 1133387, 4010595, 4012037, 5008991, 6201933 and 6205395;
 1101068 on another random stream).
@@ -43,3 +43,6 @@ four worst such cases, 6 runs had one before and after: before in three of the c
 the exact inbox, with a range from 0, since a reader cannot know that the lost session was its disk's first.
 `test_notice_precedes_the_overtaking_message_although_no_node_knows_of_the_loss` and
 `test_restored_senders_message_that_no_link_names_gets_a_gap_notice` are expected failures.
+
+**No longer an open bug.** It is one of the [undecidable cases](../docs/guarantees.md#undecidable-cases), and has a defined behaviour.
+The test is `test_notice_follows_the_overtaking_message_if_no_node_knew_of_the_loss` in tests/protocol/test_reset_notices.py.

@@ -86,3 +86,6 @@ These fail without the fixes: `test_backlog_does_not_starve_the_rows_of_a_radio_
 `test_radio_without_spare_airtime_sends_a_status_before_its_backlog` and `test_unsent_rows_get_the_bits_that_a_backlog_leaves`.
 `test_overloaded_relay_requests_only_while_the_gap_timeout_runs` covers rule 1.
 `test_catching_up_ends_in_eight_minutes_behind_a_backlog` is an expected failure, with 12 views on its three seeds.
+
+**Closed by the new core.** A restarted reader needs no session before it can use a row, and rows are repaired. The expected failure passes unchanged; which of the two mattered was not measured.
+The test is `test_catching_up_ends_in_eight_minutes_behind_a_backlog` in tests/field_faults/test_radio_chain_backlog.py.

@@ -21,3 +21,6 @@ passed; but a first hour then has 8.5% instead of 10%, which fails `test_restart
 
 **Tests.** `test_restarts_do_not_refill_the_airtime_budget`, `test_radio_that_hears_of_its_lost_disk_has_no_full_budget`,
 and `test_unnoticed_wipes_do_not_refill_the_airtime_budget`, an expected failure.
+
+**No longer an open bug.** It is one of the [undecidable cases](../docs/guarantees.md#undecidable-cases), and has a defined behaviour.
+The test is `test_unnoticed_wipe_refills_only_the_burst_of_a_battery_limit` in tests/protocol/test_airtime_limits.py.

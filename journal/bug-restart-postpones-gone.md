@@ -34,3 +34,6 @@ disk of minute 0 was then restored: `gone` is false until minute 25. The reader'
 `test_second_restart_does_not_renew_the_timeout_of_a_dead_radio`, and for the opposite error
 `test_evidence_just_before_a_crash_outranks_the_stored_silence`.
 `test_time_for_which_the_reader_was_off_counts_toward_the_timeout` is an expected failure.
+
+**No longer an open bug.** It is one of the [undecidable cases](../docs/guarantees.md#undecidable-cases), and has a defined behaviour.
+The test is `test_timeout_omits_the_time_for_which_the_reader_was_off` in tests/protocol/test_cell_restarts.py.

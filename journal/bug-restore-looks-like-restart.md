@@ -1,4 +1,4 @@
-# A restore followed by a restart gave no reset notice in time (open in part)
+# A restore followed by a restart gave no reset notice in time
 
 **Found by** the fault search (seeds 921505, 4000302 and 5004482).
 
@@ -30,3 +30,6 @@ A holder that knows of the restore now [flags the message](bug-known-disk-loss-n
 **Tests.** In tests/protocol/test_session_order.py, `test_reader_that_knew_only_the_lost_session_gets_a_reset_notice` and
 the next two, and `test_restore_is_noticed_after_sessions_in_another_partition`.
 `test_restore_is_noticed_after_nine_sessions_in_another_partition` is an expected failure.
+
+**Closed by the new core.** Message numbers count across boots, and a message links to the last send, so no list of ancestors is needed. The reader must hold a message or header of the lost disk; knowing its session is no longer enough.
+The test is `test_restore_is_noticed_after_any_number_of_boots` in tests/protocol/test_reset_notices.py.

@@ -87,3 +87,6 @@ tests/gateways/test_web_restored_status.py. The page's own rule for a restored s
 node restarts again before a gateway has seen it, and is out of contact, the page keeps its older logged status. Storing the list would put it into
 later backups, whose status the page would then wrongly prefer, so that was not tried. The expected failure is
 `test_status_from_the_mirror_replaces_the_logged_one_after_another_restart`.
+
+**The second restart is closed by the new core.** Versions have one order, so the page compares them. A directory that is replaced whole, and a wiped owner whose last write never left it, are [undecidable](../docs/guarantees.md#undecidable-cases).
+The test is `test_status_from_the_mirror_replaces_the_logged_one_after_another_restart` in tests/gateways/test_web_restored_status.py.

@@ -39,3 +39,6 @@ And its stored clock is behind the mesh's until it hears a frame with the clock,
 
 **Tests.** Three in tests/protocol/test_uplink.py; `test_shutdown_is_reported_although_all_frames_of_30_s_are_lost` and
 `test_shutdown_just_after_a_restart_is_reported_under_a_low_duty_cycle_limit` are expected failures.
+
+**A notice whose frames are all lost is no longer an open bug.** It is one of the [undecidable cases](../docs/guarantees.md#undecidable-cases), and has a defined behaviour. The stop under a low duty cycle limit stays open.
+The test is `test_shutdown_whose_frames_are_all_lost_is_reported_as_a_silence` in tests/protocol/test_uplink.py.

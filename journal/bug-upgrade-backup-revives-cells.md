@@ -23,3 +23,6 @@ tests/protocol/test_migrated_stamps.py.
 **Open.** Two statuses or names of one 30 s tick, with the backup between them, can get one stamp. Every store then keeps the
 one of the higher epoch, which is the restored one. `test_restored_status_yields_to_a_later_one_of_the_same_tick` is an
 expected failure.
+
+**Closed by the new core.** The [converter](conversion.md) gives two writes of one tick different stamps.
+The test is `test_restored_cell_yields_to_a_later_one` in tests/storage/test_converted_cells.py.

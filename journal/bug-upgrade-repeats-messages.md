@@ -23,3 +23,6 @@ would hide it for the second, and reorder its messages in silence.
 upgrades straight from `dd29bf4` there was no such notice.
 
 **Test.** `test_evicted_message_is_no_duplicate_and_no_sign_of_a_lost_disk` in tests/protocol/test_migration.py.
+
+**Closed by the new core.** The [converter](conversion.md) does not take that inference as a lost disk, unless the node sent a message under an earlier release after it.
+The test is `test_disk_loss_that_format_2_inferred_from_an_evicted_message_gives_no_reset` in tests/storage/test_converted_mail.py.

@@ -15,3 +15,6 @@ Test: `test_wiped_reader_requests_sessions_in_its_second_frame`.
 - A repeater that learns of its wipe gives up its airtime balance, and its turns become rare.
 
 **Test.** `test_wiped_readers_of_crew_show_every_node_within_two_minutes`, an expected failure.
+
+**Closed by the new core.** A wiped reader raises no epoch and needs no session parity. The expected failure passes unchanged.
+The test is `test_wiped_readers_of_crew_show_every_node_within_two_minutes` in tests/field_faults/test_slow_repair.py.

@@ -1,4 +1,4 @@
-# A wiped or restored reader omits direct messages that it had received (open)
+# A wiped or restored reader omits direct messages that it had received
 
 **Found by** an independent tester (a model).
 
@@ -19,3 +19,6 @@ the reader never hears of it.
 Neither helps a message that no later one follows.
 
 **Test.** `test_wiped_reader_gets_a_confirmed_message_or_its_gap_notice` in tests/protocol/test_session_order.py is an expected failure.
+
+**Closed by the new core.** A receipt no longer removes a link, so a wiped reader waits for the message and gets it again.
+The test is `test_wiped_reader_waits_for_a_direct_message_that_it_had_confirmed` in tests/protocol/test_message_order.py.

@@ -1,4 +1,4 @@
-# A write after a lost disk was replaced by an older one (open in part)
+# A write after a lost disk was replaced by an older one
 
 **Found by** the fault search, and by a review of [an earlier fix](bug-restored-owner-revives-old-position.md), which
 had widened it.
@@ -86,3 +86,7 @@ clock (seed 4012037 on another random stream, with three wipes).
 
 **Tests.** tests/protocol/test_write_order.py. `test_status_survives_a_restart_before_the_rejoin_if_the_clock_went_back`,
 `test_status_without_a_clock_survives_a_second_wipe` and `test_position_on_a_new_mesh_clock_survives_a_second_disk_loss` are expected failures.
+
+**Closed by the new core.** All writes are stamped on one clock, and an owner raises a stamp that it made before it had that clock. `test_position_on_a_new_mesh_clock_survives_a_second_disk_loss` and
+`test_status_survives_a_second_wipe` pass too. Runs that never had contact keep [no provable order](../docs/guarantees.md#order-across-a-lost-disk).
+The test is `test_status_survives_a_restart_before_the_rejoin_if_the_clock_went_back` in tests/protocol/test_write_order.py.

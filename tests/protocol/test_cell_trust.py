@@ -7,13 +7,16 @@ from cellmesh.protocol.core.records import STATUS, Cell
 from cellmesh.protocol.values import CellKind
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-replay-shows-old-value.md"
+)
 @pytest.mark.parametrize("readers", [["ben"], ["ben", "cho"]], ids=str)
 def test_wiped_readers_show_no_replayed_status(start_mesh, readers):
     mesh = start_mesh(duration_s=1500)
     frames = mesh.capture_frames()
     for action in ("crash", "start"):  # A new session sends whole rows.
         mesh.apply_action(action, ["ana"])
-    old_copy = mesh.write_cell("ana", StatusWrite("old"))
+    mesh.write_cell("ana", StatusWrite("old"))
     mesh.advance(240)
     mesh.capture_frames()
     mesh.write_cell("ana", StatusWrite("new"))
@@ -27,7 +30,8 @@ def test_wiped_readers_show_no_replayed_status(start_mesh, readers):
         for reader in readers:
             mesh.inject_frame(reader, frame.payload)
     mesh.advance(180)
-    assert mesh.read_cell("ben", "ana", CellKind.STATUS) != old_copy
+    copy = mesh.read_cell("ben", "ana", CellKind.STATUS)
+    assert copy is None or copy.value != "old"  # Not the version: the owner stamps it again.
 
 
 @pytest.mark.xfail(strict=True, reason="journal/promise-review.md: a member can forge cells")
