@@ -9,6 +9,7 @@ from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.sync.engine import Gossip
 from cellmesh.protocol.sync.uplink import Uplink
 from cellmesh.protocol.sync.vouching import Voucher
+from cellmesh.protocol.sync.window import Window
 from cellmesh.protocol.wire.envelope import LOW_SLOT_BITS
 from tests.support.frame_loss import drop_frames
 from tests.support.small_mesh import wait_for_non_relay
@@ -74,7 +75,7 @@ def test_expiring_radio_sends_evidence_although_the_windows_are_busy(start_mesh,
     names = [f"radio-{index}" for index in range(4)]
     mesh = start_mesh(names, duration_s=1500)
     owner, window_times_us = mesh.get_index(wait_for_non_relay(mesh, names)), []
-    monkeypatch.setattr(Uplink, "_are_windows_idle", lambda *_: False)
+    monkeypatch.setattr(Window, "are_windows_idle", lambda *_: False)
     monkeypatch.setattr(Uplink, "_is_window_free", lambda *_: False)
     monkeypatch.setattr(Uplink, "note_exceptions", lambda *_: None)  # As among many stale owners.
 

@@ -75,7 +75,7 @@ PLANTED_BUGS = (
         "core/owner.py",
         "if own and (kind in self._boot_writes_us or",
         "if False and (kind in self._boot_writes_us or",
-        ("core/owner.py", "if stamp > self._own[kind].stamp + margin_ms:", "if False:"),
+        ("core/owner.py", "if stamp > own.stamp + margin_ms:", "if False:"),
     ),
     PlantedBug(
         "show a copy from before the reader's boot",

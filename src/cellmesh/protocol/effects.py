@@ -42,7 +42,7 @@ class StoreRecord:
 
 @dataclass(frozen=True, slots=True)
 class SessionStarted:
-    """Emitted at boot, and again if the node opens a session with a higher epoch."""
+    """Emitted at boot. `epoch` counts the boots of this disk."""
 
     epoch: int
     session_id: int

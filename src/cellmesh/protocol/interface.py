@@ -40,7 +40,7 @@ class OwnerView:
     # cannot yet vouch for. Each is the newest version that the node holds.
     last_known: Mapping[CellKind, CellView] = field(default_factory=dict)
     has_shut_down: bool = False  # The owner is gone by a clean shutdown, not by silence.
-    # Its shutdown notice names a status or position that this node does not have yet.
+    # Its shutdown notice names a status or display name that this node does not have yet.
     is_last_write_missing: bool = False
     is_reader_isolated: bool = False  # This node hears nobody, so its gone report says little.
 

@@ -27,7 +27,7 @@ class CellCopy(NamedTuple):
     """One version of a latest-value cell.
 
     (`owner`, `kind`, `session_id`, `sequence`) names exactly one value. Versions order by
-    `epoch`, then `sequence`. Sequences increase within a session and may skip numbers.
+    `epoch`, then `sequence`. All three come from the write's stamp, and name no boot.
     """
 
     owner: int
@@ -39,7 +39,7 @@ class CellCopy(NamedTuple):
 
 
 class MessageId(NamedTuple):
-    """Messages order by the true start order of their sessions, then by `number`."""
+    """`session_id` names a boot of the sender. `number` counts the messages of its disk."""
 
     sender: int
     session_id: int

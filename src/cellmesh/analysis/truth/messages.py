@@ -137,6 +137,10 @@ class MessageLedger:
             stored = [message for message in messages if sender in message.holdings]
             for message, successor in zip(stored, stored[RING_SIZE:], strict=False):
                 message.ring_exit_us = successor.sent_us
+        # A message that waits for its recipient's key has no body to store, but fills the ring.
+        for (sender, session_id, number), message in self.by_key.items():
+            if later := self.by_key.get((sender, session_id, number + RING_SIZE)):
+                message.ring_exit_us = min(message.ring_exit_us, later.sent_us)
 
     def find_message(self, event: Event) -> Message | None:
         return self.by_key.get((event.owner, event.session_id, event.number))

@@ -1,7 +1,7 @@
 """The mesh clock: a logical clock that runs at the rate of real time and never goes back.
 
 A node adopts any later clock that it hears. Only one that hears none starts from its wall clock,
-so a wrong wall clock does not move a running mesh. The clock numbers slots and stamps writes.
+so a wrong wall clock moves no mesh in range. The clock numbers slots and stamps writes.
 Ages are kept on the monotonic clock, so a jump changes none.
 """
 
@@ -10,6 +10,7 @@ from cellmesh.protocol.context import SECOND_US, NodeContext
 CLOCK_KEY = "clock"
 MILLISECOND_US = 1_000
 MIN_CLOCK_US = 1_735_689_600 * SECOND_US  # 2025-01-01 in Unix time. An earlier wall clock is unset.
+MAX_UNDATED_US = MIN_CLOCK_US + 365 * 86_400 * SECOND_US  # A clock that starts there stays below.
 MAX_WALL_CLOCK_US = 7_258_118_400 * SECOND_US  # 2200-01-01. So is a later one.
 WALL_MARGIN_US = 5 * SECOND_US  # Two correct wall clocks differ by at most 4 s.
 
@@ -32,13 +33,15 @@ class MeshClock:
         self.is_set = True
         return jump_us
 
-    def compute_stamp(self, time_us: int, resolution_ms: int) -> int:
+    def compute_stamp(self, time_us: int, resolution_ms: int, boot_us: int = 0) -> int:
         """Return the stamp, in milliseconds, of a write at `time_us`. It is not before the boot."""
         stamp = (time_us + self.offset_us) // MILLISECOND_US // resolution_ms * resolution_ms
-        boot_s = -(
-            -(min(time_us, 0) + self.offset_us) // SECOND_US
-        )  # A whole second codes shorter.
+        boot_s = -(-(boot_us + self.offset_us) // SECOND_US)  # A whole second codes shorter.
         return max(stamp, boot_s * SECOND_US // MILLISECOND_US)
+
+    def is_undated(self, stamp: int) -> bool:
+        """Return whether `stamp` is from a clock that no wall clock had set, unlike this one."""
+        return 0 <= stamp * MILLISECOND_US < MAX_UNDATED_US <= self.offset_us
 
     def note_stamp(self, stamp: int) -> int:
         """Return `stamp`, which the next boot's stamps will exceed."""

@@ -8,6 +8,7 @@ from itertools import chain
 from typing import NamedTuple
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
+from cellmesh.protocol.core.directory import Directory
 from cellmesh.protocol.core.inbox import Hole, Inbox
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US, Presence
 from cellmesh.protocol.core.records import LOSS, Link, Message
@@ -15,6 +16,7 @@ from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.values import RING_SIZE
 
 REVIEW_INTERVAL_US = 10 * SECOND_US
+IDENTITY_NUMBERS = (0,)  # No message has it. It requests a walk-in sender's name and key.
 
 
 class MissingMessages(NamedTuple):
@@ -28,16 +30,22 @@ class MissingMessages(NamedTuple):
 
 class GapPolicy:
     def __init__(
-        self, store: RecordStore, presence: Presence, inbox: Inbox, timeout_us: int
+        self,
+        store: RecordStore,
+        directory: Directory,
+        presence: Presence,
+        inbox: Inbox,
+        timeout_us: int,
     ) -> None:
         self.timeout_us = timeout_us
         self._store = store
+        self._directory = directory
         self._presence = presence
         self._inbox = inbox
         self._awaited_us: dict[int, dict[Link, int]] = {}  # By sender and hole: since when.
         self._lacked_us: dict[tuple[int, Link], int] = {}  # When a relay last lacked each too.
         self._reviewed_us = 0
-        # By sender: when a frame last had an old message of it, so that some backlog was under repair.
+        # By sender: when a frame last had an old message of it, which is a sign of repair.
         self._repaired_us: dict[int, int] = {}
         self.next_review_us = NEVER_US
 
@@ -73,10 +81,13 @@ class GapPolicy:
         groups: dict[int | None, set[int]] = {}
         for session_id, number in sorted(links):
             groups.setdefault(session_id if is_ambiguous else None, set()).add(number)
-        return [
+        requests = [
             MissingMessages(sender, tuple(sorted(numbers)[-RING_SIZE:]), session_id)
             for session_id, numbers in groups.items()
         ]
+        if self._directory.get_member(sender) is None and any(map(inbox.is_addressed, blocked)):
+            requests.append(MissingMessages(sender, IDENTITY_NUMBERS, None))
+        return requests
 
     def skip_expired_holes(self, sender: int, now_us: int) -> None:
         while (hole := self._find_first_hole(sender)) and self._is_below_ring(hole):
@@ -94,10 +105,8 @@ class GapPolicy:
 
     def review_holes(self, heard_us: int, now_us: int) -> None:
         """`heard_us` is the time of the last accepted frame."""
-        if (
-            now_us > self._reviewed_us + self._presence.catch_up_us // 2
-        ):  # This node was paused, and has asked nobody.
-            self._awaited_us.clear()
+        if now_us > self._reviewed_us + self._presence.catch_up_us // 2:
+            self._awaited_us.clear()  # This node was paused, and has asked nobody.
         self._reviewed_us, previous_us, self._awaited_us = now_us, self._awaited_us, {}
         inbox = self._inbox
         for sender, blocked in list(inbox.blocked_messages.items()):

@@ -67,7 +67,7 @@ class Cursor(msgspec.Struct, array_like=True):
 
 
 class Hole(NamedTuple):
-    """What `message` waits for: the message `link`, which is its own if only its text is missing."""
+    """What `message` waits for: the message `link`, which is its own if it lacks only its text."""
 
     message: Message
     link: Link

@@ -3,11 +3,10 @@
 It knows nothing of slots or relays. Whatever records and rows it is given, in whatever order, its
 clients get right answers, provided that each time it is given is a lower bound.
 
-| The transport | Calls |
-|---|---|
-| passes on what it hears | `merge_record`, `merge_rows`, `note_alive`, `note_clock`, `note_contact` |
-| reports what others have | `note_held_elsewhere`, `note_lacked_elsewhere` |
-| asks what to send | `take_changes`, `unacknowledged`, `list_missing_messages`, `get_row` |
+The transport:
+- passes on what it hears: `merge_record`, `merge_rows`, `note_alive`, `note_clock`, `note_contact`
+- reports what others have: `note_held_elsewhere`, `note_lacked_elsewhere`
+- asks what to send: `take_changes`, `unacknowledged`, `list_missing_messages`, `get_row`
 
 It reads `store`, `directory`, `presence` and `clock`, and changes none of them.
 """
@@ -75,16 +74,16 @@ class NodeState:
         self.presence = Presence(context, clock, store, directory, catch_up_us)
         self._outbox = Outbox(context, clock, store, directory, codec)
         self._inbox = Inbox(context, store, directory, codec, self._publish_record)
-        self._gaps = GapPolicy(store, self.presence, self._inbox, gap_timeout_us or catch_up_us)
+        self._gaps = GapPolicy(
+            store, directory, self.presence, self._inbox, gap_timeout_us or catch_up_us
+        )
         self._pending_receipts: dict[Key, Receipt] = {
             each.key: each for each in context.load_record(PENDING_RECEIPTS_KEY, (), list[Receipt])
         }
         self._copied_messages: dict[Key, Message] = {}  # Held elsewhere, and not yet reported so.
         self._boot_ids: dict[int, int] = {}  # Of the neighbours.
         self._contact_us = DISTANT_PAST_US
-        self.unacknowledged: dict[
-            Key, Record
-        ] = {}  # Made here, and not known to be held elsewhere.
+        self.unacknowledged: dict[Key, Record] = {}  # Made here; no other holder is known.
         if context.address not in context.network.roster and not self._owner.get_cell(MEMBER):
             member = context.member
             identity = (member.name, member.kind.value, member.channels, member.public_key)
@@ -217,7 +216,7 @@ class NodeState:
         return is_new
 
     def note_held_elsewhere(self, record: Record) -> None:
-        """Take proof that a relay has stored `record`."""
+        """Take proof that a relay holds `record`. It has synced any but a receipt."""
         if isinstance(record, Receipt):
             if self._pending_receipts.get(record.key) != record:
                 return
@@ -314,13 +313,13 @@ class NodeState:
                 self._owner.write_cell(LOSS, None, now_us, message.stamp)
             return
         self.presence.note_alive((sender,), sent_us, now_us)
-        if store.is_below_ring(message):
+        if (is_below_ring := store.is_below_ring(message)) and not store.may_retain(message):
             return
         merged = store.add_message(message)
         store.note_created(message, sent_us)
         if merged is not None:
             self._inbox.advance_cursor(sender, now_us)
-            for oldest in store.list_excess_messages(merged):
+            for oldest in [merged] if is_below_ring else store.list_excess_messages(merged):
                 self._gaps.resolve_message(oldest, now_us)
                 store.evict_message(oldest)
                 self._inbox.advance_cursor(sender, now_us)

@@ -128,6 +128,9 @@ class Outbox:
             return False
         is_known = message.link in self._ring
         if not is_known and self._store.is_below_ring(message):
+            if self._store.may_retain(message):
+                self._store.add_message(message)
+                self._store.evict_message(message)
             return False
         if not is_known:
             self._outrank_message(message, now_us)

@@ -33,6 +33,7 @@ OWN_KEY_PREFIX = "own/"
 UNSET_WALL_US = 0
 # A boot's time on the mesh clock can be this far before an earlier write, if all nodes were off.
 MAX_CLOCK_PAUSE_US = 120 * SECOND_US
+MAX_ROW_AGE_US = 960 * SECOND_US  # With older cells, a full row may not fit into a report.
 
 
 class OwnCell(msgspec.Struct, array_like=True):
@@ -42,6 +43,7 @@ class OwnCell(msgspec.Struct, array_like=True):
     is_pending: bool
     # The wall clock at a write that no contact has followed, or UNSET_WALL_US; otherwise None.
     provisional_wall_us: int | None
+    uptime_us: int = 0  # At the write.
 
 
 class Owner:
@@ -75,13 +77,20 @@ class Owner:
     def can_keep_version(self, kind: int, now_us: int) -> bool:
         """Return whether a write that changes nothing may return the present version.
 
-        One from the disk may be older than a lost write. One within a tick has a longer code.
+        One from the disk may be older than a lost write. An old row cell, or one within a tick, has
+        a longer code.
         """
         cell = self.get_cell(kind)
         if cell is None or kind not in self._boot_writes_us:
             return False
-        is_aligned = kind not in ROW_KINDS or cell.stamp % TICK_MS == 0
-        return is_aligned or self._clock.compute_stamp(now_us, TICK_MS) <= cell.stamp
+        is_short = (
+            cell.stamp % TICK_MS == 0 and now_us < self._boot_writes_us[kind] + MAX_ROW_AGE_US
+        )
+        return (
+            kind not in ROW_KINDS
+            or is_short
+            or self._clock.compute_stamp(now_us, TICK_MS) <= cell.stamp
+        )
 
     def write_cell(self, kind: int, value: Any, now_us: int, min_stamp: int = 0) -> Cell:
         old, clock = self._own.get(kind), self._clock
@@ -89,7 +98,7 @@ class Owner:
         stamp = max(stamp, min_stamp, old.stamp + 1 if old else 0)
         wall_us = UNSET_WALL_US if clock.boot_wall_us is None else clock.boot_wall_us + now_us
         self._boot_writes_us[kind] = now_us
-        own = OwnCell(stamp, value, stamp, True, None if self._has_contact else wall_us)
+        own = OwnCell(stamp, value, stamp, True, None if self._has_contact else wall_us, now_us)
         return self._set_cell(kind, own, now_us, False)
 
     def end_session(self, now_us: int) -> None:
@@ -125,12 +134,17 @@ class Owner:
         """
         margin_ms = WALL_MARGIN_US // MILLISECOND_US * was_set
         for kind in list(self._own):
-            if (time_us := self._find_write_time_us(kind)) is not None:
-                stamp = self._clock.compute_stamp(
-                    time_us, TICK_MS if kind in ROW_KINDS else SECOND_MS
+            if (time_us := self._find_write_time_us(kind)) is None:
+                continue
+            own, resolution_ms = self._own[kind], TICK_MS if kind in ROW_KINDS else SECOND_MS
+            if time_us < 0:  # Just below what that boot gave it, and its later writes, on contact.
+                stamp = (
+                    self._clock.compute_stamp(time_us, resolution_ms, time_us - own.uptime_us) - 1
                 )
-                if stamp > self._own[kind].stamp + margin_ms:
-                    self._restamp_cell(kind, stamp)
+            else:
+                stamp = self._clock.compute_stamp(time_us, resolution_ms)
+            if stamp > own.stamp + margin_ms:
+                self._restamp_cell(kind, stamp)
 
     def note_contact(self) -> None:
         """From now on the stamps are on a shared clock, and no later boot has to date them."""
@@ -167,15 +181,23 @@ class Owner:
     def _find_write_time_us(self, kind: int) -> int | None:
         """Return the monotonic time of the write, if its stamp may be from a lagging clock."""
         wall_us, clock = self._own[kind].provisional_wall_us, self._clock
-        if kind in self._boot_writes_us or wall_us is None or kind == END:
+        if kind in self._boot_writes_us or kind == END:
             return self._boot_writes_us.get(kind)
-        if wall_us == UNSET_WALL_US:
+        if wall_us == UNSET_WALL_US or (
+            wall_us is None and clock.is_undated(self._own[kind].stamp)
+        ):
             return 0  # Nothing dates it, so the present disk wins.
+        if wall_us is None:
+            return None
         # Either wall clock may be wrong: the one at the write, or the one at this boot.
         stamped_us = wall_us - WALL_MARGIN_US - clock.offset_us
         times_us = [min(stamped_us, 0)] * (stamped_us < MAX_CLOCK_PAUSE_US)
         if clock.boot_wall_us is not None and wall_us < clock.boot_wall_us:
             times_us.append(wall_us - clock.boot_wall_us)
+            if max(times_us) - times_us[-1] < 2 * WALL_MARGIN_US:
+                return times_us[
+                    -1
+                ]  # They agree, and this one has no error of another node's clock.
         return max(times_us, default=0)
 
     def _restamp_cell(self, kind: int, stamp: int) -> None:

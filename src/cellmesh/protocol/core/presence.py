@@ -118,7 +118,7 @@ class Presence:
         return is_new
 
     def merge_rows(self, rows: Sequence[Row], now_us: int) -> list[Row]:
-        """Take other owners' rows; return those with a new cell, or a later proof of their cells."""
+        """Take other owners' rows; return those with a new cell, or a later proof of one."""
         store, offset_us, own_address = self._store, self._clock.offset_us, self._context.address
         heard_us, position_proofs_us = self.heard_us, self._proofs_us[POSITION]
         positions, vouched_masks = store.cells[POSITION], self._vouched_masks
@@ -271,13 +271,15 @@ class Presence:
         cells, proofs_us, is_new = self._store.cells, self._proofs_us, False
         if position == cells[POSITION][address] and time_us > proofs_us[POSITION][address]:
             proofs_us[POSITION][address], is_new = time_us, True
-        if telemetry == cells[TELEMETRY][address] and time_us >= proofs_us[TELEMETRY][address]:
-            # Of two rows of one tick, the one that names the held texts is the useful one.
-            if time_us > proofs_us[TELEMETRY][address] or (
-                text_hash != self._text_hashes[address] and self._has_texts(address, text_hash)
-            ):
-                proofs_us[TELEMETRY][address], self._text_hashes[address] = time_us, text_hash
-                is_new = True
+        # Of two rows of one tick, the one that names the held texts is the useful one.
+        is_later = time_us > proofs_us[TELEMETRY][address] or (
+            time_us == proofs_us[TELEMETRY][address]
+            and text_hash != self._text_hashes[address]
+            and self._has_texts(address, text_hash)
+        )
+        if is_later and telemetry == cells[TELEMETRY][address]:
+            proofs_us[TELEMETRY][address], self._text_hashes[address] = time_us, text_hash
+            is_new = True
         return is_new
 
     def _has_texts(self, address: int, text_hash: int) -> bool:

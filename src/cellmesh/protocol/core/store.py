@@ -2,6 +2,9 @@
 
 What it holds depends only on the set of records that it has been given, not on their order. Two
 nodes that exchange their differences therefore end up equal.
+
+A sender's last message to each recipient is retained after it has left the ring. No later message
+would link to it, so a reader that was away would get neither it nor a gap notice.
 """
 
 from collections.abc import Iterator, Sequence
@@ -27,6 +30,7 @@ from cellmesh.protocol.values import RING_SIZE
 CELL_KEY_PREFIX = "cells/"
 MESSAGE_KEY_PREFIX = "messages/"
 RECEIPT_KEY_PREFIX = "receipts/"
+RETAINED_KEY_PREFIX = "retained/"
 # Row cells change in most frames, so each sync appends one list of them to a log.
 ROW_LOG_KEY_PREFIX = "row-log/"
 MAX_ROW_LOG_SIZE = 64  # Then one list of all row cells replaces the log.
@@ -44,6 +48,7 @@ class RecordStore:
         # Lower bounds, on the monotonic clock, of the times of those writes.
         self.written_us = [[DISTANT_PAST_US] * MAX_NODE_COUNT for _ in range(KIND_COUNT)]
         self.rings: dict[int, dict[Link, Message]] = {}  # By sender.
+        self._retained: dict[int, dict[Link, Message]] = {}  # By sender.
         self._receipts: dict[int, dict[Link, Receipt]] = {}  # By sender. Each is a ring too.
         self._sent_us: dict[Key, int] = {}  # The same bounds, by message.
         # (old, new) for each change since the caller last emptied this list, except in row cells.
@@ -54,8 +59,10 @@ class RecordStore:
     def get_record(self, key: Key) -> Record | None:
         if len(key) == 2:
             return self.cells[key[1]][key[0]]
-        ring = (self.rings if len(key) == 3 else self._receipts).get(key[0])
-        return ring.get((key[1], key[2])) if ring else None
+        sender, link = key[0], (key[1], key[2])
+        if len(key) == 4:
+            return self._receipts.get(sender, {}).get(link)
+        return self.rings.get(sender, {}).get(link) or self._retained.get(sender, {}).get(link)
 
     def get_created_us(self, record: Record) -> int:
         if isinstance(record, Cell):
@@ -70,7 +77,7 @@ class RecordStore:
         """Yield all records except row cells."""
         for kind, cells in enumerate(self.cells):
             yield from () if kind in ROW_KINDS else filter(None, cells)
-        for ring in self.rings.values():
+        for ring in chain(self.rings.values(), self._retained.values()):
             yield from ring.values()
         for receipts in self._receipts.values():
             yield from receipts.values()
@@ -114,6 +121,7 @@ class RecordStore:
             message = fuller._replace(stamp=max(old.stamp, message.stamp))
             if message.order <= old.order:
                 return None
+        self._release_retained_message(message)
         ring[message.link] = message
         self.changes.append((old, message))
         subject = None if message.body is None else message.id
@@ -121,15 +129,25 @@ class RecordStore:
         return message
 
     def is_below_ring(self, record: Message | Receipt) -> bool:
-        """Return whether `record` is not held, and a whole ring of later ones is known."""
-        if self.get_record(record.key) is not None:
-            return False
+        """Return whether `record` is not in its ring, and a whole ring of later ones is known."""
         if isinstance(record, Receipt):
-            ranks = [each.rank for each in self._receipts.get(record.owner, {}).values()]
-            return len(ranks) >= RING_SIZE and min(ranks) > record.rank
-        messages = self.rings.get(record.owner, {}).values()
-        return any(is_ring_ahead(each, record) for each in messages) or (
-            len(messages) >= RING_SIZE and all(each.rank > record.rank for each in messages)
+            receipts = self._receipts.get(record.owner, {})
+            is_full = len(receipts) >= RING_SIZE and record[1:3] not in receipts
+            return is_full and all(each.rank > record.rank for each in receipts.values())
+        if record.link in (ring := self.rings.get(record.owner, {})):
+            return False
+        return any(is_ring_ahead(each, record) for each in ring.values()) or (
+            len(ring) >= RING_SIZE and all(each.rank > record.rank for each in ring.values())
+        )
+
+    def may_retain(self, message: Message) -> bool:
+        """Return whether `message`, which is not in the ring, outranks all to its recipient."""
+        rings = (self.rings.get(message.owner, {}), self._retained.get(message.owner, {}))
+        return message.body is not None and all(
+            each.rank < message.rank
+            for ring in rings
+            for each in ring.values()
+            if each.recipient == message.recipient and each.body is not None
         )
 
     def list_excess_messages(self, added: Message) -> list[Message]:
@@ -147,10 +165,14 @@ class RecordStore:
 
     def evict_message(self, message: Message) -> None:
         del self.rings[message.owner][message.link]
-        self._sent_us.pop(message.key, None)
-        self.changes.append((message, None))
         subject = None if message.body is None else message.id
         self._context.store_record(_get_store_key(MESSAGE_KEY_PREFIX, message), None, subject)
+        if self.may_retain(message):
+            self._retained.setdefault(message.owner, {})[message.link] = message
+            self._context.store_record(_get_store_key(RETAINED_KEY_PREFIX, message), message)
+        else:
+            self._sent_us.pop(message.key, None)
+            self.changes.append((message, None))
 
     def add_receipt(self, receipt: Receipt) -> bool:
         """Return whether `receipt` is new."""
@@ -167,6 +189,15 @@ class RecordStore:
             self._context.defer_record(_get_store_key(RECEIPT_KEY_PREFIX, oldest), None)
         return True
 
+    def _release_retained_message(self, added: Message) -> None:
+        retained = self._retained.get(added.owner, {})
+        for each in list(retained.values()) if added.body is not None else ():
+            if each.recipient == added.recipient and each.rank <= added.rank:
+                del retained[each.link]
+                self._sent_us.pop(each.key, None)
+                self.changes.append((each, None))
+                self._context.store_record(_get_store_key(RETAINED_KEY_PREFIX, each), None)
+
     def _load_records(self) -> None:
         context = self._context
         row_log = context.load_records(ROW_LOG_KEY_PREFIX)
@@ -178,5 +209,7 @@ class RecordStore:
                 self.cells[cell.kind][cell.owner] = cell
         for _, message in context.load_records(MESSAGE_KEY_PREFIX, Message):
             self.rings.setdefault(message.owner, {})[message.link] = message
+        for _, message in context.load_records(RETAINED_KEY_PREFIX, Message):
+            self._retained.setdefault(message.owner, {})[message.link] = message
         for _, receipt in context.load_records(RECEIPT_KEY_PREFIX, Receipt):
             self._receipts.setdefault(receipt.owner, {})[receipt[1:3]] = receipt

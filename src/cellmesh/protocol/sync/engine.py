@@ -204,6 +204,8 @@ class Gossip:
             neighbour = neighbours.note_frame(sender, margin_db, now_us)
             if now_us > self._turn_us + ABSENCE_LAPS * self.grid.turn_interval_us:
                 self._window.backoff.reset_probability()
+            if now_us > self._turn_us + self.grid.catch_up_us:
+                self._repair.returned_us = now_us
             neighbour.turn_us = self._turn_us = now_us
             if self.relay is not None:
                 self._borrower.note_heard_turn(frame.slot)

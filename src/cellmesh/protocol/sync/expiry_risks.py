@@ -26,9 +26,7 @@ def _compute_risks(ages_steps: ArrayLike) -> NDArray[np.float64]:
 
 class ExpiryRisks:
     def __init__(self) -> None:
-        self._risks = np.full(
-            MAX_NODE_COUNT, _compute_risks(1)
-        )  # Readers' timeouts start at a boot.
+        self._risks = np.full(MAX_NODE_COUNT, _compute_risks(1))  # Timeouts start at a boot.
         self._step = -1  # Of the mesh clock, at which `_risks` hold.
 
     def note_turn(self, items: Iterable[Item], exposure: float, mesh_us: int) -> None:

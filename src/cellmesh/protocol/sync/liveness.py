@@ -1,8 +1,8 @@
 """Liveness sets, which renew the evidence of hundreds of owners in a few bytes.
 
-A set dates most owners of an address range to one tick, and lists the older ones with their ages.
+A set dates most owners of an address range to one step, and lists the older ones with their ages.
 A set without ages omits them, so it can be newer.
-Ticks are rounded alike on all relays, so evidence loses nothing more from relay to relay.
+Steps are rounded alike on all relays, so evidence loses nothing more from relay to relay.
 """
 
 import numpy as np

@@ -10,16 +10,14 @@ import math
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
 from cellmesh.protocol.context import NEVER_US, NodeContext
-from cellmesh.protocol.core.records import Key, Record
+from cellmesh.protocol.core.records import END, Cell, Key, Record
 
 SETTLE_ROUNDS = 8  # A record has been echoed by then, if any relay has it.
 DOUBLING_ROUNDS = 1.5
 # A relay that lacks a record mostly gets it from another. So a radio offers one only after it has
 # been lacked for a lap for each further relay in range, up to this count, and no relay has had it.
 MAX_LACK_LAPS = 8
-MAX_PARALLEL_ATTEMPT_COUNT = (
-    4  # Among many relays, an offer without an echo then has to be renewed.
-)
+MAX_PARALLEL_ATTEMPT_COUNT = 4  # Among many relays, an unechoed offer then needs a renewal.
 OFFER_TIMEOUT_ROUNDS = 40  # Without a renewal or an echo.
 MAX_TRACKED_RECORD_COUNT = 1024
 
@@ -68,7 +66,9 @@ class Offers:
 
     def note_overheard_record(self, record: Record, is_relay: bool, now_us: int) -> None:
         """Take a new record from outside the turns. Its sender may stop before a relay has it."""
-        self._add_record(record, None if is_relay else SETTLE_ROUNDS * self._grid.round_us, now_us)
+        is_end = isinstance(record, Cell) and record.kind == END  # Readers need it within 120 s.
+        min_delay_us = 0 if is_end else SETTLE_ROUNDS * self._grid.round_us
+        self._add_record(record, None if is_relay else min_delay_us, now_us)
 
     def note_echo(self, record: Record, now_us: int) -> bool:
         """Take proof that a relay holds `record`; return whether it was offered."""

@@ -41,7 +41,6 @@ from cellmesh.protocol.wire.frames import (
     Update,
 )
 
-from cellmesh.protocol.xp import X
 MIN_RECORD_SIZE_BITS = 24  # A header that follows another of its session.
 READER_TIMEOUT_CYCLES = 8  # A reader whose reports arrive half the time is then rarely forgotten.
 REQUEST_SIZE_BITS = 60
@@ -58,12 +57,7 @@ OVERDUE_SHARE = 0.15  # Of any turn: the most that overdue evidence takes ahead 
 MAIL_ANSWER_SHARE = 0.8
 CELL_ANSWER_SHARE = 0.35
 REQUEST_SHARE = 0.4
-# Among many relays, answers that displace rows spend a budget. A heal fits into its capacity, and a
-# stream of new radios, each of which lacks all earlier mail, gets only its rate.
-ANSWER_RATE_SHARE = X("RATE",0.15)  # Of each turn.
-ANSWER_CAPACITY_TURNS = X("CAP",3)
 MAX_HEADER_COUNT = 8  # Before an answer.
-PUSH_HEADER_COUNT = int(X("PH",0))
 REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pushed records.
 MAX_WHOLE_SHARE = 0.45  # Of a turn. A longer record may be sent in fragments.
 IDLE_SUMMARY_COUNT = 4
@@ -94,8 +88,6 @@ class Relay:
         self._sent_turns: deque[tuple[int, list[Key]]] = deque(maxlen=grid.colour_count)
         self._own_queued_us: dict[Key, int] = {}
         self._end_repeats_us: dict[Cell, int] = {}
-        self._turn_bits = 8 * grid.sizes_bytes[SlotKind.TURN]
-        self._answer_budget_bits = ANSWER_CAPACITY_TURNS * self._turn_bits
         self._unsent_message_count = 0  # Those that the last turn left.
         self.queue = GossipQueue(grid.round_us, grid.turn_interval_us)
         self.acknowledgements = PendingAcknowledgements(state.store)
@@ -133,7 +125,7 @@ class Relay:
             self._topics_us[topic] = now_us
             if is_returned:
                 self._repair.summarizer.note_need(topic, False, now_us)
-        for topic in (CELLS_TOPIC, LAST_ROWS_TOPIC, ALL_TOPIC) if is_returned else ():
+        for topic in (CELLS_TOPIC, ALL_TOPIC) if is_returned else ():
             self._repair.summarizer.note_need(topic, False, now_us)
 
     def note_heard_turn(self, frame: Frame, exposure: float) -> None:
@@ -207,6 +199,9 @@ class Relay:
         fresh_items, answers = self.queue.list_due_items(now_us)
         repeats = [item for item in fresh_items if item.is_repeat] if answers else []
         fresh_items = fresh_items[: len(fresh_items) - len(repeats)]
+        # No other node can supply this relay's own backlog.
+        fresh_items += [item for item in answers if item.record.key in self._state.unacknowledged]
+        answers = [item for item in answers if item.record.key not in self._state.unacknowledged]
         sizes_bits = self._list_message_sizes(body, fresh_items + answers)
         longest_bits = max(sizes_bits, default=0) + REQUEST_SIZE_BITS
         self._liveness.add_set(body, now_us, sum(sizes_bits), longest_bits)
@@ -279,21 +274,9 @@ class Relay:
     def _add_answers(
         self, body: FrameBody, classes: list[tuple[list[QueuedItem], float]], due_bits: int
     ) -> None:
-        self._answer_budget_bits = min(
-            self._answer_budget_bits + ANSWER_RATE_SHARE * self._turn_bits,
-            ANSWER_CAPACITY_TURNS * self._turn_bits,
-        )
-        is_budgeted = self.queue.has_parallel_paths() and due_bits >= body.free_bits
         for items, share in classes:
-            answer_bits = share * body.free_bits
-            if is_budgeted and not any(item.is_pushed and not item.is_sent for item in items):
-                answer_bits = min(answer_bits, self._answer_budget_bits)
-            if answer_bits > 0:
-                repair_bits = body.purpose_sizes_bits[Purpose.REPAIR]
-                reserved_bits = min(due_bits, int(body.free_bits - answer_bits))
-                self._add_items(body, items, reserved_bits, Purpose.REPAIR)
-                spent_bits = body.purpose_sizes_bits[Purpose.REPAIR] - repair_bits
-                self._answer_budget_bits -= spent_bits * is_budgeted
+            reserved_bits = min(due_bits, int(body.free_bits * (1 - share)))
+            self._add_items(body, items, reserved_bits, Purpose.REPAIR)
 
     def _list_topics(self, now_us: int) -> list[int]:
         """Return the topics of the readers in range. Rows are compared only while none changes."""
@@ -356,7 +339,7 @@ class Relay:
             return
         ring = self._state.store.rings[message.owner]
         link = next(iter(message.links), None)
-        for _ in range(MAX_HEADER_COUNT if purpose else PUSH_HEADER_COUNT):
+        for _ in range(MAX_HEADER_COUNT):
             if link not in ring or ring[link].recipient == message.recipient:
                 return
             header = ring[link]._replace(body=None)
@@ -383,7 +366,7 @@ class Relay:
             if body.add_item(update, item_purpose, item_reserve_bits):
                 item.offset = 0
                 self.queue.note_send(item, 1)
-                if isinstance(item.record, Message):
+                if item_purpose and isinstance(item.record, Message):
                     self._add_headers(body, item.record, item_purpose, item_reserve_bits)
             elif body.count_bits(update) > max_whole_bits and (
                 fragment := self._fragmenter.add_fragment(

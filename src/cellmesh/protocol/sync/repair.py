@@ -21,11 +21,11 @@ from typing import NamedTuple
 
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.context import NEVER_US, NodeContext
-from cellmesh.protocol.core.gaps import MissingMessages
+from cellmesh.protocol.core.gaps import IDENTITY_NUMBERS, MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.recipients import list_recipients, map_recipient_names
-from cellmesh.protocol.core.records import Message, Record, is_ring_ahead
+from cellmesh.protocol.core.records import MEMBER, Message, Record, is_ring_ahead
 from cellmesh.protocol.core.rows import TICK_US
 from cellmesh.protocol.sync.index import (
     IndexEntry,
@@ -58,7 +58,7 @@ MIN_SPLIT_COUNT = 8  # A range with fewer records gets no smaller, and waits for
 SWEEP_RECORD_COUNT = 24  # In an unprompted filter.
 READERS_PER_ROUND = 100  # The readers of a topic spread their requests over time at this rate.
 MAX_REQUEST_COUNT = 3  # For mail, by a radio, without a new summary.
-MAX_RANGE_COUNT = 12  # The differences that a node keeps for one topic.
+MAX_DIFFERENCE_COUNT = 12  # For one topic. A node keeps the newest.
 MAX_REQUEST_INTERVAL_LAPS = 64  # For a message that only delays messages for other nodes.
 
 
@@ -102,6 +102,7 @@ class Repair:
         self._forwarded_requests: dict[int, MissingMessages] = {}  # Of radios, by sender.
         self._awaited_topics: set[int] = set()  # Those of this node's last requests.
         self.is_relay = False
+        self.returned_us = 0  # When this node last heard a turn after a long time without one.
         self.has_progress = False  # A request has had an answer.
         self.unanswered_count = 0
 
@@ -147,7 +148,7 @@ class Repair:
     def receive_filter(self, item: Filter, reception: Reception, now_us: int) -> None:
         topic, start, end, size_bits, bits = item
         origin, _, demand = reception
-        if not (self.is_relay or origin.is_turn):
+        if not (self.is_relay or origin.is_turn) or self._is_premature(topic, now_us):
             return
         if not size_bits:
             if self.is_relay and self._context.rng.random() < 2 * demand:
@@ -167,7 +168,8 @@ class Repair:
             self.summarizer.note_need(topic, True, now_us)
         if own_bits == bits and origin.is_turn:  # This relay's own filter would be the same.
             self._set_differences(topic, start, end, [], now_us)
-        elif bits & ~own_bits:
+        # Relays disagree on which owners are alive, so each would answer the last one's filter.
+        elif bits & ~own_bits and not (topic == LAST_ROWS_TOPIC and origin.is_turn):
             difference = Difference(start, end, compute_digest(entries))
             self._set_differences(topic, start, end, [difference], now_us)
 
@@ -178,6 +180,9 @@ class Repair:
             if self._forwarded_requests.get(item.sender) == item:
                 del self._forwarded_requests[item.sender]
         elif not self.is_relay:
+            return
+        if item.numbers == IDENTITY_NUMBERS and (cell := state.store.cells[MEMBER][item.sender]):
+            self._offer_record(cell, demand, now_us)
             return
         member = None if origin.is_turn else state.directory.get_member(origin.sender)
         ring = sorted(state.store.rings.get(item.sender, {}).values(), key=lambda each: each.rank)
@@ -233,7 +238,7 @@ class Repair:
         self.unanswered_count += len(body.items) > item_count
 
     def add_sweep(self, body: FrameBody, reserved_bits: int) -> None:
-        """Add a filter of some range of all records, for the radios that hold what no relay does."""
+        """Add a filter of some range of all records, for radios that hold what no relay does."""
         rng, end = self._context.rng, find_settled_bound(ALL_TOPIC, body, self._grid)
         entries = self.index.list_entries(ALL_TOPIC, 0, end)
         if len(entries) > SWEEP_RECORD_COUNT and rng.random() < 0.5:
@@ -244,8 +249,8 @@ class Repair:
         self._add_filter(body, Filter(ALL_TOPIC, start, end, 0, 0), entries, reserved_bits)
 
     def _compare_hashes(self, item: Summary, salt: int, now_us: int) -> None:
-        if item.topic == LAST_ROWS_TOPIC and now_us < self._state.presence.catch_up_us:
-            return  # Most owners only seem silent to a node that has just booted.
+        if self._is_premature(item.topic, now_us):
+            return
         differences = []
         for (end, start), value in zip(pairwise(item.bounds), item.hashes, strict=True):
             entries = self.index.list_entries(item.topic, start, end)
@@ -259,6 +264,10 @@ class Repair:
                 differences.append(Difference(start, end, digest))
         if differences or not self.is_relay:  # A relay may still differ from a third one.
             self._set_differences(item.topic, item.bounds[-1], item.bounds[0], differences, now_us)
+
+    def _is_premature(self, topic: int, now_us: int) -> bool:
+        """Most owners only seem silent to a node that has just booted or returned."""
+        return topic == LAST_ROWS_TOPIC and now_us < self.returned_us + self._grid.catch_up_us
 
     def _is_silent(self, address: int, now_us: int) -> bool:
         """An owner that is heard supplies its own rows."""
@@ -322,7 +331,7 @@ class Repair:
         """Replace what is known of the keys from `start` to `end`."""
         others = self._differences.get(topic, [])
         others = [each for each in others if each.end <= start or each.start >= end]
-        if differences := sorted(others + differences, reverse=True)[:MAX_RANGE_COUNT]:
+        if differences := sorted(others + differences, reverse=True)[:MAX_DIFFERENCE_COUNT]:
             self._differences[topic] = differences
             if topic not in self._topics_due_us:
                 self._topics_due_us[topic] = now_us + self._draw_delay_us(topic)

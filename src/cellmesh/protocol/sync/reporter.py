@@ -116,19 +116,16 @@ class Reporter:
 
     def note_echo(self, row: Row, is_local: bool = False) -> None:
         self.note_evidence(row.tick, is_local)
-        if row.form is not Form.HEARTBEAT:
-            # A repeat of an earlier row is no echo of the last report.
-            if self.unechoed_row is None or row.tick >= self.unechoed_row.tick - (
-                row.form is Form.FIX
-            ):
-                self.relayed_row_count = 0
+        sent = self.unechoed_row
+        # A repeat of an earlier row is no echo of the last report.
+        if row.form and (sent is None or row.tick >= sent.tick - (row.form is Form.FIX)):
+            self.relayed_row_count = 0
         if row.form is Form.FULL and row.tick >= (self._echoed_full_row or row).tick:
             if row.telemetry != self._get_echoed_telemetry():
                 self._partial_echo_count, self._is_full_row_lost = 0, False
             self._echoed_full_row = row
         if row.position and is_newer_cell(row.position, self._echoed_position):
             self._echoed_position = row.position
-        sent = self.unechoed_row
         if sent is None or (sent.position and sent.position != self._echoed_position):
             return
         # A busy relay echoes a full row as a fix. An idle owner waits for its last telemetry.

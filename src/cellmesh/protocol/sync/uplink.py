@@ -358,7 +358,7 @@ class Uplink:
         return now_us >= self._repair.get_due_us(is_mail_only=True)
 
     def _has_admitted_requests(self, now_us: int) -> bool:
-        """No request gets an answer before the parent relays, so its recruitment gets the tokens."""
+        """No request is answered before the parent relays, so its recruitment gets the tokens."""
         if now_us < self._repair.get_due_us() or self._backbone.has_idle_parent(now_us):
             return False
         # A radio that hears only one congested relay would otherwise never request its mail.

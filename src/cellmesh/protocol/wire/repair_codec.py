@@ -117,7 +117,7 @@ def write_request(writer: BitWriter, item: MissingMessages) -> None:
     if writer.write_flag(item.session_id is not None):
         writer.write_bits(item.session_id or 0, SESSION_ID_BITS)
     writer.write_unsigned(len(runs) - 1)
-    previous_end = 0
+    previous_end = -1
     for start, end in runs:
         writer.write_unsigned(start - previous_end - 1, NUMBER_ORDER)
         writer.write_unsigned(end - start - 1)
@@ -125,7 +125,7 @@ def write_request(writer: BitWriter, item: MissingMessages) -> None:
 
 
 def read_request(reader: BitReader) -> MissingMessages:
-    sender, end = reader.read_bits(ADDRESS_BITS), 0
+    sender, end = reader.read_bits(ADDRESS_BITS), -1
     session_id = reader.read_bits(SESSION_ID_BITS) if reader.read_flag() else None
     numbers: list[int] = []
     for _ in range(reader.read_unsigned(0, RING_SIZE - 1) + 1):
