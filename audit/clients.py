@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
 from audit import record
+from audit.checks.index import list_cells
 from audit.record import Outcome, Recorder
 from cellmesh.client import NodeClient, RequestRefusedError, UnavailableError
 from cellmesh.client.model import CellName, CellWrite, NodeView, SentMessage, Topic
@@ -179,5 +180,8 @@ class RecordingClient:
 
 
 def _get_view_key(view: NodeView) -> object:
-    cells = view.display_name, view.position, view.telemetry, view.status
-    return view.state, [cell and (cell.version, cell.value) for cell in cells]
+    cells = [
+        [(name, cell.version, cell.value) for name, cell in list_cells(holder)]
+        for holder in (view, view.last_known)
+    ]
+    return view.state, view.has_shut_down, cells

@@ -28,6 +28,7 @@ CHECKS = (
     *FAULT_INDEPENDENT_CHECKS,
     order.check_row_order,
     cells.check_ages,
+    cells.check_last_known,
     durability.check_isolated_acknowledgements,
     durability.check_exits,
     messages.check_expiries,

@@ -89,6 +89,21 @@ def check_cell_continuity(index: RecordIndex) -> Iterator[Finding]:
                 previous_poll_s = read.start_s
 
 
+def check_last_known(index: RecordIndex) -> Iterator[Finding]:
+    """A cell that was readable is readable or in `last_known` while the reader keeps its disk."""
+    for reader in index.node_names:
+        shown_times_s = defaultdict[str, dict[CellName, float]](dict)  # By owner.
+        for read in index.reads.get((reader, "poll"), ()):
+            for view in read.views:
+                times_s = shown_times_s[view.name]
+                times_s.update((name, read.start_s) for name, _ in list_cells(view))
+                listed_names = dict(list_cells(view) + list_cells(view.last_known))
+                for name in sorted(times_s.keys() - listed_names):
+                    if not index.has_lost_disk(reader, times_s.pop(name), read.end_s):
+                        detail = f"{view.name} is {view.state} without {name}"
+                        yield Finding("last_known_withheld", read.end_s, reader, detail)
+
+
 def check_ages(index: RecordIndex) -> Iterator[Finding]:
     writes_by_version = defaultdict[tuple[str, CellName, Version], list[Write]](list)
     for (owner, name), writes in index.writes.items():
@@ -109,5 +124,5 @@ def _iterate_shown_cells(index: RecordIndex) -> Iterator[tuple[Read, str, CellNa
     for reads in index.reads.values():
         for read in reads:
             for view in read.views:
-                for name, cell in list_cells(view):
+                for name, cell in list_cells(view) + list_cells(view.last_known):
                     yield read, view.name, name, cell

@@ -6,15 +6,15 @@ from collections.abc import Iterable, Iterator
 from typing import Any, TypeVar, get_args
 
 from audit import record
-from cellmesh.client.model import Cell, CellName, CellWrite, InboxGap, NodeView, SentMessage
+from cellmesh.client.model import Cell, CellName, CellWrite, InboxGap, LateCells, NodeView, SentMessage
 
 CELL_NAMES: tuple[CellName, ...] = get_args(CellName)
 Interval = tuple[float, float]
 RequestT = TypeVar("RequestT", record.Write, record.Send)
 
 
-def list_cells(view: NodeView) -> list[tuple[CellName, Cell[Any]]]:
-    return [(name, cell) for name in CELL_NAMES if (cell := getattr(view, name))]
+def list_cells(view: NodeView | LateCells | None) -> list[tuple[CellName, Cell[Any]]]:
+    return [(name, cell) for name in CELL_NAMES if (cell := getattr(view, name, None))]
 
 
 def parse_message_id(message: SentMessage) -> tuple[int, int]:

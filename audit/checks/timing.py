@@ -24,6 +24,7 @@ def measure_timing(index: RecordIndex) -> Timing:
     timing = Timing(defaultdict(list), [])
     _measure_staleness(index, timing)
     _measure_messages(index, timing)
+    _measure_acknowledgements(index, timing)
     _measure_cell_convergence(index, timing)
     return timing
 
@@ -93,6 +94,20 @@ def _measure_messages(index: RecordIndex, timing: Timing) -> None:
                 timing.samples_s["message convergence"].append(max(0, time_s - quiet_s))
                 last = max(last, (time_s - quiet_s, repr(send.text)))
         _add_convergence_finding(timing, reader, quiet_s, *last)
+
+
+def _measure_acknowledgements(index: RecordIndex, timing: Timing) -> None:
+    """Count the time for which a message is pending since its sender's last absence."""
+    for sender, sends in index.sends.items():
+        absences = index.list_absences(sender)
+        for send in sends:
+            time_s = index.get_acknowledgement_time_s(send)
+            if not send.result or index.has_lost_disk(sender, send.end_s, time_s):
+                continue
+            returned_s = max(end_s for start_s, end_s in absences if start_s < time_s)
+            if returned_s < math.inf:
+                delay_s = max(0, time_s - max(send.end_s, returned_s))
+                timing.samples_s["message acknowledgement"].append(delay_s)
 
 
 def _measure_cell_convergence(index: RecordIndex, timing: Timing) -> None:

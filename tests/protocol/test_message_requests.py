@@ -2,11 +2,14 @@
 
 import pytest
 
+from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.interface import WriteState
+from cellmesh.protocol.wire.frames import Filter
 from cellmesh.scenario.model import Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
+from tests.support.frame_loss import drop_frames
 from tests.support.inbox import read_texts
 from tests.support.inbox_events import describe_events
 
@@ -39,7 +42,16 @@ def test_wiped_reader_gets_a_confirmed_message_that_its_relay_never_held():
     ]
 
 
-def test_message_that_only_its_sender_holds_is_delivered_after_a_relay_wipe(start_mesh):
+def is_request_in_report_slot(frame, grid):
+    return grid.get_kind(frame.slot) is SlotKind.REPORT and Filter in map(type, frame.items)
+
+
+@pytest.mark.parametrize("are_requests_lost", [False, True])
+def test_message_that_only_its_sender_holds_is_delivered_after_a_relay_wipe(
+    start_mesh, monkeypatch, are_requests_lost
+):
+    if are_requests_lost:
+        drop_frames(monkeypatch, is_request_in_report_slot)
     mesh = start_mesh(duration_s=1800)
     mesh.apply_action("crash", ["ben"])
     message_id = mesh.send_message("ana", "ben", "return to base")
