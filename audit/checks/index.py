@@ -6,7 +6,15 @@ from collections.abc import Iterable, Iterator
 from typing import Any, TypeVar, get_args
 
 from audit import record
-from cellmesh.client.model import Cell, CellName, CellWrite, InboxGap, LateCells, NodeView, SentMessage
+from cellmesh.client.model import (
+    Cell,
+    CellName,
+    CellWrite,
+    InboxGap,
+    LateCells,
+    NodeView,
+    SentMessage,
+)
 
 CELL_NAMES: tuple[CellName, ...] = get_args(CellName)
 Interval = tuple[float, float]

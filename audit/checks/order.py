@@ -35,7 +35,7 @@ def check_version_order(index: RecordIndex) -> Iterator[Finding]:
     After a lost disk, the owner may store an earlier write again. The time of the write then
     decides, and two versions of one write have no order.
     """
-    report_times_s, write_times = _get_report_times_s(index), _WriteTimes(index)
+    report_times_s, write_times = get_report_times_s(index), _WriteTimes(index)
     for read, owner, name, cell, _, previous in _iterate_transitions(index):
         time_s = report_times_s.get((owner, name, cell.version), math.inf)
         previous_s = report_times_s.get((owner, name, previous.version), -math.inf)
@@ -107,7 +107,7 @@ def check_row_order(index: RecordIndex) -> Iterator[Finding]:
             yield _create_order_finding(read, owner, detail)
 
 
-def _get_report_times_s(index: RecordIndex) -> dict[tuple[str, CellName, Version], float]:
+def get_report_times_s(index: RecordIndex) -> dict[tuple[str, CellName, Version], float]:
     """Return when each owner first reported each of its versions."""
     reports = [
         (time_s, (node, write.cell, write.version)) for node, time_s, write in index.cell_updates

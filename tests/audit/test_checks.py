@@ -12,6 +12,7 @@ from cellmesh.client.model import (
     CellWrite,
     InboxGap,
     InboxMessage,
+    LateCells,
     NodeView,
     SentMessage,
     Telemetry,
@@ -25,8 +26,9 @@ NEW = Cell("new", Version(1, 0xA, 2), None)
 REPUBLISHED = Cell("new", Version(2, 0xB, 0), None)
 
 
-def create_view(name, status=None, state="alive", last_heard_s=None):
-    return NodeView(0, name, "handheld", (), state, last_heard_s, None, None, None, status)
+def create_view(name, status=None, state="alive", last_heard_s=None, last_known=None):
+    view = NodeView(0, name, "handheld", (), state, last_heard_s, None, None, None, status)
+    return replace(view, last_known=last_known and LateCells(status=last_known))
 
 
 class RecordBuilder:
@@ -145,9 +147,37 @@ def test_correct_record_has_no_finding(builder):
     builder.status = REPUBLISHED
     builder.restart_node("owner", 700)
     builder.restart_node("reader", 710)
-    builder.poll_node(720, None, state="catching_up")
+    builder.poll_node(720, None, state="catching_up", last_known=NEW)
     builder.poll_node(730, REPUBLISHED)
     assert builder.get_kinds() == set()
+
+
+@pytest.mark.parametrize(
+    ("disk_action", "last_known", "expected"),
+    [
+        (None, None, {"last_known_withheld"}),
+        ("wipe", None, set()),
+        (None, Cell("forged", Version(1, 0xA, 3), None), {"unwritten_value"}),
+        (None, replace(NEW, age_s=100), {"age_understated"}),
+    ],
+)
+def test_doctored_last_known_is_reported(builder, disk_action, last_known, expected):
+    builder.poll_node(440, NEW)
+    builder.restart_node("reader", 710, disk_action)
+    builder.poll_node(720, None, state="catching_up", last_known=last_known)
+    assert builder.get_kinds() == expected
+
+
+@pytest.mark.parametrize(("healed_s", "expected_s"), [(None, 300), (900, 100)])
+def test_acknowledgement_is_timed_from_the_senders_last_absence(builder, healed_s, expected_s):
+    send = builder.send_message(700, "pending")
+    if healed_s:
+        builder.add_fault("partition", 690, "owner")
+        builder.add_fault("heal", healed_s, "owner")
+    message = replace(send.result, state="acknowledged")
+    builder.events.append(record.WriteUpdate("owner", 1000, message))
+    _, timing = check_record(builder.build_index())
+    assert timing.samples_s["message acknowledgement"] == [expected_s]
 
 
 @pytest.mark.parametrize(

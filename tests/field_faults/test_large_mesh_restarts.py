@@ -23,18 +23,20 @@ def test_wiped_nodes_show_nearly_all_owners_within_ten_minutes():
     mesh.wait_until(lambda: max(map(count_missing_owners, readers)) <= 6, 600, 10)
 
 
-def test_restarts_interrupt_nearly_no_reader_for_three_minutes():
+def test_positions_from_after_restarts_reach_nearly_all_readers_in_three_minutes():
     mesh = start_valley(generate_valley(250, 16, duration_s=1800))
     radios = list_nodes(mesh, is_repeater=False)
-    owners = radios[::12]
+    owners, old_epochs = radios[::12], {}
     for owner in owners:
+        old_epochs[owner] = mesh.read_cell(owner, owner, CellKind.POSITION).epoch
         mesh.apply_action("crash", [owner])
         mesh.apply_action("start", [owner])
         mesh.advance(5)
     mesh.advance(180)
     readers = set(radios) - set(owners)
     missing_count = sum(
-        mesh.read_cell(reader, owner, CellKind.POSITION) is None
+        (copy := mesh.read_cell(reader, owner, CellKind.POSITION)) is None
+        or copy.epoch <= old_epochs[owner]
         for reader in readers
         for owner in owners
     )
