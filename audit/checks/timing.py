@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from audit.checks import Finding
 from audit.checks.index import CELL_NAMES, RecordIndex, is_present
+from audit.checks.order import get_report_times_s
 from cellmesh.client.model import CellName, InboxGap, NodeView, Version
 
 MAX_STALENESS_S = 60
@@ -24,6 +25,7 @@ def measure_timing(index: RecordIndex) -> Timing:
     timing = Timing(defaultdict(list), [])
     _measure_staleness(index, timing)
     _measure_messages(index, timing)
+    _measure_acknowledgements(index, timing)
     _measure_cell_convergence(index, timing)
     return timing
 
@@ -36,8 +38,8 @@ def _get_phase_name(index: RecordIndex, time_s: float) -> str | None:
 def _measure_staleness(index: RecordIndex, timing: Timing) -> None:
     """Staleness is the time since the owner stored the first version newer than the shown one."""
     store_times_s = defaultdict[tuple[str, CellName], dict[Version, float]](dict)
-    for node, time_s, write in index.cell_updates:
-        store_times_s[node, write.cell].setdefault(write.version, time_s)
+    for (node, name, version), time_s in get_report_times_s(index).items():
+        store_times_s[node, name][version] = time_s
     sorted_times_s = {key: sorted(times_s.values()) for key, times_s in store_times_s.items()}
     absences = {node: index.list_absences(node) for node in index.node_names}
     for reader in index.node_names:
@@ -93,6 +95,20 @@ def _measure_messages(index: RecordIndex, timing: Timing) -> None:
                 timing.samples_s["message convergence"].append(max(0, time_s - quiet_s))
                 last = max(last, (time_s - quiet_s, repr(send.text)))
         _add_convergence_finding(timing, reader, quiet_s, *last)
+
+
+def _measure_acknowledgements(index: RecordIndex, timing: Timing) -> None:
+    """Count the time for which a message is pending since its sender's last absence."""
+    for sender, sends in index.sends.items():
+        absences = index.list_absences(sender)
+        for send in sends:
+            time_s = index.get_acknowledgement_time_s(send)
+            if not send.result or index.has_lost_disk(sender, send.end_s, time_s):
+                continue
+            returned_s = max(end_s for start_s, end_s in absences if start_s < time_s)
+            if returned_s < math.inf:
+                delay_s = max(0, time_s - max(send.end_s, returned_s))
+                timing.samples_s["message acknowledgement"].append(delay_s)
 
 
 def _measure_cell_convergence(index: RecordIndex, timing: Timing) -> None:
