@@ -300,7 +300,9 @@ class Inbox:
             return  # Of a converted message, only the chain id proves a lost disk.
         fork, session_id = self._store.cells[FORK][message.owner], message.session_id
         is_noticed = session_id in cursor.passed_numbers or (
-            cursor.is_forked and fork is not None and fork.stamp >= message.stamp
+            fork is not None
+            and fork.stamp >= message.stamp
+            and (cursor.is_forked or cursor.reset_sessions[-1:] == [fork.value])
         )
         cursor.is_forked = True
         if not (is_noticed and cursor.reset_sessions) and session_id not in cursor.reset_sessions:

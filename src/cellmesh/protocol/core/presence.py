@@ -325,6 +325,7 @@ class Presence:
             if address in self._gone:
                 self._set_gone(address, False)
             self._show_proven_cells(address, end is not None, now_us)
+            deadline_us = min(deadline_us, self._get_silence_start_us(address) + GONE_TIMEOUT_US)
         if now_us >= deadline_us or not is_live:
             self._is_live[address] = False
         if now_us >= deadline_us:
@@ -350,6 +351,7 @@ class Presence:
                 if cell := self._store.cells[kind][address]:
                     effects.shown_copies.append(create_copy(self._context.network, cell))
         if not mask and self._vouched_masks[address]:
+            self._silences_us.pop(address, None)  # A shown walk-in times out by its evidence.
             effects.changed_owners.append(address)
 
     def _set_gone(self, address: int, is_gone: bool) -> None:

@@ -12,7 +12,7 @@ from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT, TurnScheduler
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
 from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
-from cellmesh.protocol.core.records import ROW_KINDS, SITE, is_newer_cell
+from cellmesh.protocol.core.records import FORK, ROW_KINDS, SITE, Cell, is_newer_cell
 from cellmesh.protocol.core.rows import TICK_US, Row
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame, Framer, OutgoingFrame
@@ -29,6 +29,7 @@ from cellmesh.protocol.wire.frames import (
     Acknowledgement,
     Congestion,
     Filter,
+    Item,
     LivenessSet,
     Reservation,
     Route,
@@ -54,6 +55,10 @@ class Activity(Enum):
     BORROWED_TURN = auto()
     ADVERTISEMENT = auto()
     CLOCK_TURN = auto()  # An empty frame with the clock. It does not make its sender a relay.
+
+
+def _is_fork(item: Item) -> bool:
+    return isinstance(item, Update) and isinstance(item.content, Cell) and item.content.kind == FORK
 
 
 class Gossip:
@@ -171,7 +176,8 @@ class Gossip:
 
     def _receive_items(self, frame: Frame, margin_db: float, now_us: int) -> None:
         reception = self._note_sender(frame, margin_db, now_us)
-        for item in frame.items:
+        # A reset notice precedes the message that has revealed the fork.
+        for item in sorted(frame.items, key=lambda each: not _is_fork(each)):
             if isinstance(item, Rows):
                 self._receive_rows(item.rows, frame, reception, now_us)
             elif isinstance(item, Update):
