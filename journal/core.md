@@ -32,7 +32,7 @@ a restarted reader started again from nothing. A round of patches had doubled th
 - **One ring lost messages silently.** A reader was away, the sender sent it one message and then 128 to others, and every holder
   evicted it. The reader's topics matched the relays', so it got neither the message nor a notice. No soak seed and no ported test
   showed this; the audit's script did. Now each holder retains a sender's last message to each recipient. We rejected a notice
-  for every unseen number (radios miss about a fifth of the others' direct messages, so it would be mostly false), a marker message
+  for every unseen number (radios miss many direct messages for others, so it would be mostly false), a marker message
   (it is evicted in turn, and cascades), and a cell that lists evictions (a second mechanism with its own bound).
 - **Dating a write of an earlier boot** gave three wrong answers in turn: it forgot that the mesh clock runs 5 s behind the wall clock;
   it assumed that the mesh clock runs while all nodes are off; and it rounded up, above a write 30 ms later on a lost disk. Writes less

@@ -39,7 +39,7 @@ One seed's message tail varies by about 10 s between versions that differ in not
 - **Relays answered each other's filters of silent owners' rows without end,** because they disagree on who is silent, and returning radios offered the
   rows of owners that only seemed silent. In `churn` that took 12% of the turns and about 600 records in the windows every 300 s, and a shutdown
   notice waited 105 s behind them. Now only a summary causes a relay's filter of that topic, and a returned node waits.
-- **A relay's own backlog** waited in the one queue behind 100 answers: 1,950 s for 128 messages, against 450 to 800 s before. Putting it first gave about 1,370 s. That is open.
+- **A relay's own backlog** waited in the one queue behind 100 answers: 1,950 s for 128 messages, against 450 to 800 s before. Putting it first gave 1,270 to 1,470 s. That is open.
 - **A walk-in's identity** came only with the general repair of cells, so its messages waited up to 1,500 s. A reader now requests it.
 
 ## Rejected after measuring

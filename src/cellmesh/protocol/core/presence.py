@@ -61,6 +61,7 @@ class Presence:
         self.heard_us = [DISTANT_PAST_US] * MAX_NODE_COUNT
         self.returned_us: dict[int, int] = {}  # When each owner last booted, or ended a silence.
         self.first_contact_us = NEVER_US
+        self.row_written_us = DISTANT_PAST_US  # When a row last brought a recent write.
         self.jumped_us = DISTANT_PAST_US  # When this node last left a lagging clock.
         self.lagging_offset_us = 0  # Of that clock.
         # By kind and owner: when the held version, or an earlier one, was the owner's newest.
@@ -148,6 +149,8 @@ class Presence:
                 elif self._is_replacement(cell, now_us):
                     self._set_cell(cell, written_us)
                     new_cells.append(cell)
+                    if written_us > now_us - 2 * TICK_US:
+                        self.row_written_us = now_us
                     is_new = True
             if form is Form.FULL:
                 is_new |= self._prove_full_row(address, position, telemetry, text_hash, time_us)

@@ -286,9 +286,10 @@ class Relay:
             for topic, heard_us in self._topics_us.items()
             if heard_us > since_us and self._repair.index.count_records(topic)
         ]
-        is_quiet = now_us > self.rows.changed_us + PUSH_ROUNDS * self._grid.round_us
+        changed_us = max(self.rows.changed_us, self._state.presence.row_written_us)
+        is_quiet = now_us > changed_us + PUSH_ROUNDS * self._grid.round_us
         if is_quiet:
-            self._repair.summarizer.note_change(ROWS_TOPIC, self.rows.changed_us)
+            self._repair.summarizer.note_change(ROWS_TOPIC, changed_us)
         return [ALL_TOPIC, CELLS_TOPIC, ROWS_TOPIC if is_quiet else LAST_ROWS_TOPIC, *topics]
 
     def _get_reader_timeout_us(self) -> int:

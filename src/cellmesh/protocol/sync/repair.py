@@ -266,7 +266,12 @@ class Repair:
             self._set_differences(item.topic, item.bounds[-1], item.bounds[0], differences, now_us)
 
     def _is_premature(self, topic: int, now_us: int) -> bool:
-        """Most owners only seem silent to a node that has just booted or returned."""
+        """Return whether differences in `topic` would recur, or would only be apparent.
+
+        Changing rows never match. Most owners seem silent to a node that has just returned.
+        """
+        if topic == ROWS_TOPIC:
+            return now_us < self._state.presence.row_written_us + PUSH_ROUNDS * self._grid.round_us
         return topic == LAST_ROWS_TOPIC and now_us < self.returned_us + self._grid.catch_up_us
 
     def _is_silent(self, address: int, now_us: int) -> bool:
@@ -345,6 +350,7 @@ class Repair:
             each
             for each in differences
             if compute_digest(index.list_entries(topic, *each[:2])) == each.digest
+            and not self._is_premature(topic, now_us)
         ]
         repeats = []
         while differences:
