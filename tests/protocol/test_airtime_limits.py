@@ -1,10 +1,12 @@
 """What a node sends when its airtime is scarce."""
 
+import re
 from dataclasses import replace
 from itertools import permutations
 
 import pytest
 
+from cellmesh.errors import InputError
 from cellmesh.node.writes import PositionWrite, StatusWrite
 from cellmesh.protocol.access.duty import (
     BALANCE_KEY,
@@ -69,13 +71,20 @@ def test_backlog_of_long_messages_is_sent_in_order_and_about_once(start_mesh):
     assert airtime_us < 1.6 * 4 * SECOND_US * len(texts)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A node may send for only 3.6 s in an hour."
-)
 def test_lowest_duty_cycle_limit_gives_no_false_gone_report(tmp_path):
+    """A limit of 0.001 is refused, and the error names the lowest one that is not."""
     scenario = create_close_scenario(duration_s=2400)
-    settings = replace(scenario.settings, radio=RadioConfig(max_duty_cycle=0.001))
-    mesh = Simulation(RunSetup(replace(scenario, settings=settings)), tmp_path)
+
+    def start_mesh(max_duty_cycle):
+        settings = replace(scenario.settings, radio=RadioConfig(max_duty_cycle=max_duty_cycle))
+        return Simulation(RunSetup(replace(scenario, settings=settings)), tmp_path)
+
+    with pytest.raises(InputError, match=r"max_duty_cycle=0\.001 is too low") as raised:
+        start_mesh(0.001)
+    minimum = float(re.search(r"least value is max_duty_cycle=([\d.]+)", str(raised.value))[1])
+    with pytest.raises(InputError):
+        start_mesh(minimum - 0.0001)
+    mesh = start_mesh(minimum)
     assert mesh.finish().summary["false_gone_count"] == 0
 
 

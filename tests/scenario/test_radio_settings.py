@@ -9,6 +9,7 @@ from cellmesh.analysis.metrics.duty_limit import compute_peak_airtime_us
 from cellmesh.channel.propagation import Propagation
 from cellmesh.cli.main import main
 from cellmesh.client.directory import DataDirectory
+from cellmesh.errors import InputError
 from cellmesh.live import mesh_directory
 from cellmesh.scenario.loading import load_scenario
 from cellmesh.scenario.model import RadioConfig
@@ -101,6 +102,28 @@ def test_data_directory_without_a_stored_duty_cycle_gets_the_default(create_dire
     assert keys["network"]["radio"].pop("max_duty_cycle") == 0.1
     keys_path.write_text(json.dumps(keys))
     assert mesh_directory.load_mesh(directory, request).keys.network.radio.max_duty_cycle == 0.1
+
+
+def test_stored_mesh_with_a_refused_default_resumes_after_an_edit(create_directory, tmp_path):
+    source = create_directory({"scenario.toml": "radio.frequency_mhz = 869.525"})
+    directory, request = DataDirectory(tmp_path), mesh_directory.MeshRequest(None, None, {}, None)
+    mesh = mesh_directory.create_mesh(mesh_directory.MeshRequest(str(source), None, {}, None))
+    mesh_directory.write_mesh(directory, mesh)
+    path = tmp_path / mesh_directory.SCENARIO_NAME / "scenario.toml"
+    path.write_text(path.read_text().replace("869.525", "869.0"))
+    with pytest.raises(InputError, match=r"scenario\.toml: max_duty_cycle=0\.001 is too low"):
+        mesh_directory.load_mesh(directory, request)
+    path.write_text(path.read_text().replace("[radio]", "[radio]\nmax_duty_cycle = 0.01"))
+    assert mesh_directory.load_mesh(directory, request).keys.nodes == mesh.keys.nodes
+
+
+@pytest.mark.parametrize("command", ["run", "up", "compare", "capacity"])
+def test_commands_refuse_a_limit_that_cannot_renew_evidence(command, create_directory, tmp_path):
+    source = create_directory({"scenario.toml": "radio.frequency_mhz = 869"})
+    option = "--data-directory" if command == "up" else "--output"
+    result = CliRunner().invoke(main, [command, str(source), option, str(tmp_path / "output")])
+    assert result.exit_code == 2
+    assert "The least value is max_duty_cycle=0.00" in result.output
 
 
 @pytest.mark.parametrize(("window_us", "expected_us"), [(5, 5), (25, 20), (40, 30), (500, 40)])

@@ -17,6 +17,7 @@ from cellmesh.errors import InputError
 from cellmesh.live.keys import MeshKeys
 from cellmesh.live.provisioned_values import refuse_edited_values
 from cellmesh.node.protocols import DEFAULT_PROTOCOL, get_node_factory, run_trial_boot
+from cellmesh.protocol.access.duty import DutyCycleError
 from cellmesh.protocol.core.node_state import RECORD_FORMAT_VERSION
 from cellmesh.scenario.geometry import NO_FIX
 from cellmesh.scenario.loading import load_scenario, load_written_scenario
@@ -216,7 +217,13 @@ def load_mesh(directory: DataDirectory, request: MeshRequest) -> StoredMesh:
         log_notices(scenario)
     # The stored radio settings of an earlier release lack `max_duty_cycle`.
     network = replace(keys.network, radio=create_radio_settings(scenario.settings.radio))
-    return _validate_options(StoredMesh(manifest, scenario, MeshKeys(network, keys.nodes)))
+    try:
+        return _validate_options(StoredMesh(manifest, scenario, MeshKeys(network, keys.nodes)))
+    except DutyCycleError as error:
+        raise InputError(
+            f"{directory.path / SCENARIO_NAME / 'scenario.toml'}: {error}. "
+            "Edit that file and resume without a SCENARIO; the stored data is unchanged"
+        ) from error
 
 
 def _is_same_scenario(stored: Scenario, requested: Scenario) -> bool:

@@ -15,6 +15,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from cellmesh.errors import InputError
 from cellmesh.planning.routers import rank_repeaters
 from cellmesh.scenario.model import Scenario
 from cellmesh.simulation.forking import fork_process, kill_processes, raise_open_file_limit
@@ -122,7 +123,11 @@ def write_results(path: Path, results: Iterable[CaseResult], **conclusions: obje
 def _run_case(case: Case, output_directory: Path, sender: Connection) -> None:
     options = case.variant.resolve_options(case.scenario)
     setup = RunSetup(case.scenario, case.variant.protocol, options)
-    result = run_scenario(setup, output_directory)
+    try:
+        result = run_scenario(setup, output_directory)
+    except InputError as error:
+        sender.send(InputError(f"{case.describe()}: {error}"))
+        return
     shutil.rmtree(output_directory)
     sender.send((options, result.summary, result.exit_status))
 
@@ -131,7 +136,9 @@ def _wait_for_result(running: dict[Any, tuple[Case, int]]) -> CaseResult:
     receiver: Any = multiprocessing.connection.wait(running)[0]
     case, process_id = running.pop(receiver)
     try:
-        return CaseResult(case, *receiver.recv())
+        if isinstance(result := receiver.recv(), InputError):
+            raise result
+        return CaseResult(case, *result)
     except EOFError:
         raise SimulationError(f"the run of {case.describe()} failed") from None
     finally:

@@ -1,25 +1,59 @@
 """A token bucket of airtime, which keeps a node within its duty cycle in every hour."""
 
+import math
+
+from cellmesh.errors import InputError
 from cellmesh.protocol.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
 from cellmesh.protocol.context import SECOND_US, NodeContext
+from cellmesh.protocol.provisioning import Network
 
 MAX_RADIO_DUTY_CYCLE = 0.10  # On a battery.
 MAX_REPEATER_DUTY_CYCLE = 0.33
 HOUR_US = 3600 * SECOND_US
 BURST_SHARE = 0.15  # Of an hour's allowance. The rest accrues evenly.
 NOTICE_COUNT = 2  # Reports whose airtime is kept for the notice of a shutdown.
+MIN_CAPACITY_TURNS = 3  # The bucket must hold the longest frame beside the reserves.
+MAX_RENEWAL_INTERVAL_US = 500 * SECOND_US  # Older evidence times out in a short loss of contact.
 BALANCE_KEY = "airtime"
+
+
+class DutyCycleError(InputError):
+    """`max_duty_cycle` leaves too little airtime to keep the evidence of running nodes fresh."""
+
+
+def compute_min_duty_cycle(network: Network) -> float:
+    """Return the limit at which a relay accrues a whole turn and a short one in each renewal."""
+    airtimes_us = get_slot_grid(network).airtimes_us
+    renewal_us = airtimes_us[SlotKind.TURN] + airtimes_us[SlotKind.REPORT]
+    accrual_us = renewal_us * HOUR_US / MAX_RENEWAL_INTERVAL_US
+    allowance_us = max(
+        accrual_us / (1 - BURST_SHARE), accrual_us + MIN_CAPACITY_TURNS * airtimes_us[SlotKind.TURN]
+    )
+    return math.ceil(allowance_us / HOUR_US * 10_000) / 10_000
+
+
+def validate_duty_cycle(network: Network) -> None:
+    if (limit := network.radio.max_duty_cycle) < (minimum := compute_min_duty_cycle(network)):
+        raise DutyCycleError(
+            f"max_duty_cycle={limit:g} is too low for this modem setting and roster: a relay could "
+            f"not renew evidence every {MAX_RENEWAL_INTERVAL_US // SECOND_US} s, and running nodes "
+            f"would be reported gone. The least value is max_duty_cycle={minimum:g}, and several "
+            "hops need more. Under [radio], set a frequency_mhz with a higher legal limit (869.525 "
+            "has 0.1), a faster modem setting, or max_duty_cycle where the law allows it"
+        )
 
 
 class AirtimeBudget:
     def __init__(self, context: NodeContext) -> None:
+        validate_duty_cycle(context.network)
         self._context, grid = context, get_slot_grid(context.network)
         own_limit = MAX_REPEATER_DUTY_CYCLE if context.is_repeater else MAX_RADIO_DUTY_CYCLE
         duty_cycle = min(own_limit, context.radio.max_duty_cycle)
         allowance_us = duty_cycle * HOUR_US
-        # The bucket must hold the longest frame beside the reserves, or that frame is never sent.
         self.notice_reserve_us = NOTICE_COUNT * grid.airtimes_us[SlotKind.REPORT]
-        min_capacity_us = min(3 * grid.airtimes_us[SlotKind.TURN], allowance_us / 2)
+        min_capacity_us = min(
+            MIN_CAPACITY_TURNS * grid.airtimes_us[SlotKind.TURN], allowance_us / 2
+        )
         self._capacity_us = max(BURST_SHARE * allowance_us, min_capacity_us)
         self._rate = (allowance_us - self._capacity_us) / HOUR_US
         # The balance is synced with the clock, so it omits the frames of at most one clock lease.
