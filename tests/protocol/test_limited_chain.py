@@ -84,9 +84,10 @@ def test_turn_that_yields_to_a_message_still_allows_an_urgent_set(ridge, monkeyp
 
     liveness.add_set(create_turn(now_us := 20 * LIVENESS_STEP_US), now_us)
     body = create_turn(now_us := 22 * LIVENESS_STEP_US)
-    liveness.add_set(body, now_us, body.free_bits, body.free_bits)
+    liveness.add_set(body, now_us, body.free_bits)
     body = create_turn(now_us := 31 * LIVENESS_STEP_US)
-    assert liveness.add_urgent_set(body, 0, now_us)
+    assert liveness.is_renewal_due(now_us)
+    assert liveness.add_exact_set(body, 0, now_us)
 
 
 @pytest.mark.slow

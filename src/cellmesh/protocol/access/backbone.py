@@ -28,6 +28,7 @@ SILENT_PARENT_LAPS = 3  # A link that loses 20% of the turns is silent for so lo
 INTERFERENCE_DB_PER_CYCLE = 6  # The capture threshold: an unechoed report was that much too weak.
 MAX_INTERFERENCE_DB = 12  # A link that is still good then does not fail for its margin.
 INTERFERENCE_DECAY = 0.98  # In each review. It halves in two leases.
+BOOT_LAPS = 5  # An empty bucket has paid for two short turns and a whole one by then.
 LEASE_LAPS = 12  # Until a recruited radio announces its resignation: one root timeout.
 BACKLOG_LEASE_LAPS = 3  # The same for a radio that relays only for its own backlog.
 RESIGNATION_LAPS = 6  # Until it then stops: two cycles, in which a child has two tokens.
@@ -54,6 +55,9 @@ class Backbone:
         self._offer_addresses: set[int] = set()  # Neighbours to which this node can offer a route.
         self._interference_db = 0.0  # Estimated, at the relays, above their sensitivity.
         self._is_unheard = False  # Two reports or more have had no echo.
+        # Under a limit, a repeater that boots with this node has to accrue airtime for its turns.
+        lap_count = BOOT_LAPS * (grid.are_turns_limited and bool(grid.repeaters))
+        self._recruitment_start_us = lap_count * grid.turn_interval_us
         self.hears_repeater = False
         self.route: Route | None = None
         self.is_relay = context.is_repeater
@@ -219,15 +223,16 @@ class Backbone:
             cost = route.cost - self._compute_link_cost(neighbours[route.parent]) + HOP_COST
             route = self._find_best_route(neighbours, route._replace(cost=cost), now_us)
         hears_relay = any(self._is_relaying(each, now_us) for each in neighbours.values())
+        may_recruit = now_us >= self._recruitment_start_us
         if route is None:
-            self._is_root = self.is_relay or not hears_relay
+            self._is_root = self.is_relay or (may_recruit and not hears_relay)
         else:
             outranks_radio = self._rank < MAX_NODE_COUNT <= route.root_rank
             self._is_root = outranks_radio or (self._is_root and self._rank < route.root_rank)
         if self._is_root:
             # A relay needs a second one, whose echoes acknowledge its own writes.
             partners = sorted(
-                neighbours,
+                (key for key in neighbours if may_recruit or key in grid.repeaters),
                 key=lambda key: (
                     self._compute_link_cost(neighbours[key])
                     + RECRUIT_COST * (not self._is_relaying(neighbours[key], now_us))

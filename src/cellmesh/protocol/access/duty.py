@@ -1,6 +1,7 @@
 """A token bucket of airtime, which keeps a node within its duty cycle in every hour."""
 
 import math
+from enum import Enum
 
 from cellmesh.errors import InputError
 from cellmesh.protocol.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
@@ -15,6 +16,14 @@ NOTICE_COUNT = 2  # Reports whose airtime is kept for the notice of a shutdown.
 MIN_CAPACITY_TURNS = 3  # The bucket must hold the longest frame beside the reserves.
 MAX_RENEWAL_INTERVAL_US = 500 * SECOND_US  # Older evidence times out in a short loss of contact.
 BALANCE_KEY = "airtime"
+
+
+class Priority(Enum):
+    """The airtime, in turns, that a limited relay's frame leaves. A renewal may use all of it."""
+
+    MAIL = 0.5
+    ROUTINE = 1.5
+    SPARE = 2.5
 
 
 class DutyCycleError(InputError):
@@ -62,6 +71,7 @@ class AirtimeBudget:
         if context.radio.max_duty_cycle < 1:  # A legal limit also holds across a lost disk.
             self._balance_us = 0
         self._updated_us = 0
+        self._turn_airtime_us = grid.airtimes_us[SlotKind.TURN]
         self._initial_us = self._balance_us
         self._frame_balance_us = grid.airtimes_us[SlotKind.TURN] + self.notice_reserve_us
         spare_us = max(0, self._capacity_us - self._frame_balance_us)
@@ -85,6 +95,10 @@ class AirtimeBudget:
 
     def get_balance_us(self, now_us: int) -> float:
         return min(self._capacity_us, self._balance_us + (now_us - self._updated_us) * self._rate)
+
+    def add_reserve(self, balance_us: int, priority: Priority) -> int:
+        """Return `balance_us` with the reserve for higher priorities, as far as the bucket holds."""
+        return int(min(balance_us + priority.value * self._turn_airtime_us, self._capacity_us))
 
     def has_surplus(self, now_us: int) -> bool:
         """Return whether there is airtime for repeats, beside a reserve of half the capacity."""

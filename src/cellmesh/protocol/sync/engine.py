@@ -5,7 +5,7 @@ from enum import Enum, auto
 from cellmesh.protocol.access.backbone import Backbone
 from cellmesh.protocol.access.borrowing import TurnBorrower
 from cellmesh.protocol.access.discovery import GroupDiscovery
-from cellmesh.protocol.access.duty import AirtimeBudget
+from cellmesh.protocol.access.duty import AirtimeBudget, Priority
 from cellmesh.protocol.access.neighbours import MIN_NEARNESS, SINGLE_PATH_EXPOSURE, Neighbours
 from cellmesh.protocol.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT, TurnScheduler
@@ -411,6 +411,10 @@ class Gossip:
         balance_us = airtimes_us[kind] + self._budget.notice_reserve_us
         if self.relay is not None:
             balance_us += self._budget.turn_jitter_us
+            if self.grid.are_turns_limited:
+                return self._budget.add_reserve(
+                    balance_us, self._get_priority(self.relay, kind, now_us)
+                )
         # A radio's turns may reach no relay, so it can use one window between any two of them.
         has_free_window = kind is SlotKind.WINDOW and self._has_free_window
         if self.relay is not None and kind is not SlotKind.TURN and not has_free_window:
@@ -419,10 +423,19 @@ class Gossip:
             return balance_us + airtimes_us[SlotKind.WINDOW]
         return balance_us
 
+    def _get_priority(self, relay: Relay, kind: SlotKind, now_us: int) -> Priority:
+        if kind is SlotKind.TURN:
+            return Priority.MAIL if relay.queue.has_waiting_message() else Priority.ROUTINE
+        if kind is SlotKind.WINDOW and (
+            self._window.has_due_records(True, now_us) or relay.queue.list_window_items(now_us)
+        ):
+            return Priority.MAIL
+        return Priority.ROUTINE if self._has_free_window else Priority.SPARE
+
     def _is_report_early(self, now_us: int) -> bool:
-        """An echo takes a lap. Reports in every shorter cycle would use the backlog's reserve."""
+        """An echo takes a turn. Reports in every shorter cycle would use the backlog's reserve."""
         return (
-            now_us < self._report_us + self.grid.lap_us
+            now_us < self._report_us + self.grid.turn_interval_us
             and not self._budget.has_surplus(now_us)
             and not self._state.is_ended
         )
@@ -583,11 +596,19 @@ class Gossip:
 
     def _build_liveness_turn(self, slot: int, now_us: int) -> OutgoingFrame | None:
         """Return a short turn for evidence that cannot wait for the airtime of a whole one."""
-        frame, radio = self._framer.create_frame(slot), self._context.radio
+        if not self._liveness.is_renewal_due(now_us):
+            return None
+        backbone, framer, radio = self._backbone, self._framer, self._context.radio
+        route = backbone.get_advertisement(now_us) if backbone.needs_advertisement(now_us) else None
+        frame = framer.create_frame(slot, route is not None or framer.has_lagging_neighbour)
+        if route is not None:
+            frame.body.add_item(route)
         balance_us = int(self._budget.get_balance_us(now_us)) - self._budget.notice_reserve_us
         reserved_bits = 8 * (self.grid.get_size_bytes(slot) - radio.get_max_size_bytes(balance_us))
-        if not self._liveness.add_urgent_set(frame.body, reserved_bits, now_us):
+        if not self._liveness.add_exact_set(frame.body, reserved_bits, now_us):
             return None
+        if route is not None:
+            backbone.note_advertisement(True, now_us)
         self._turns.note_sent_turn(slot)
         return frame
 

@@ -35,6 +35,9 @@ HEADER_SIZE_BITS = 28
 SENDER_COUNT = 6  # Of the relays that a node hears, so many send a set in a lap.
 SENDER_AGE_RANGE_STEPS = (5, 9)  # Over these ages of a set with lags, ever fewer relays send it.
 MAX_PART_COUNT = 16  # Then a reader hears of each owner about once in a step, whatever it costs.
+# Under a duty cycle limit, a relay renews the evidence that it last sent once that has this age,
+RENEWAL_AGE_STEPS = 6
+RENEWAL_GAIN_STEPS = 4  # and it holds evidence that is so much newer. journal/limited-airtime.md.
 
 
 def _estimate_size_bits(steps: NDArray[np.int64], step: int) -> float:
@@ -82,9 +85,7 @@ class Liveness:
         self.relay_count = 0  # The other relays that this node hears.
         self.risks = ExpiryRisks()
         self._merged_masks: dict[int, int] = {}  # By step: the owners that sets have dated to it.
-        self._sent_steps: NDArray[np.int64] | None = None  # Of the last exact set.
-        self._has_yielded = False  # The last whole turn left out its exact set for a message.
-        self._may_send_urgent_set = False
+        self._sent_steps: NDArray[np.int64] | None = None  # By owner, of the last exact set.
 
     def merge_set(self, item: LivenessSet, now_us: int) -> None:
         masks = self._merged_masks
@@ -104,25 +105,21 @@ class Liveness:
             if lag and heard_us[address] < (time_us := evidence_us - lag * LIVENESS_STEP_US):
                 self._state.note_alive((address,), time_us, now_us)
 
-    def add_set(
-        self, body: FrameBody, now_us: int, message_bits: int = 0, longest_bits: int = 0
-    ) -> None:
+    def add_set(self, body: FrameBody, now_us: int, message_bits: int = 0) -> None:
         """Add a set without ages if readers need one, or else the newest with ages that fits.
 
-        In half of the turns, a long set leaves `message_bits` free. So does an exact set with
-        `longest_bits`, the room that the longest of those messages needs.
+        In half of the turns, a long set leaves `message_bits` free.
         """
+        # Where turns are minutes apart, evidence that each hop dates to an older step expires.
+        if self._grid.are_turns_limited:
+            # A waiting message displaces a set that is not due.
+            is_optional = message_bits > 0 and not self.is_renewal_due(now_us)
+            room_bits = max(body.free_bits // 2, message_bits * is_optional)
+            if self.add_exact_set(body, room_bits, now_us) or room_bits > body.free_bits // 2:
+                return
         rng, frame_step = self._context.rng, body.origin.time_us // LIVENESS_STEP_US
         steps = self._compute_steps(now_us)
         end, reserved_bits = len(steps), body.free_bits // 2
-        if self._grid.are_turns_limited:
-            room_bits = 0 if self._has_yielded else longest_bits
-            is_added = self._add_exact_set(body, steps, max(reserved_bits, room_bits))
-            self._has_yielded = not is_added and room_bits > reserved_bits
-            self._may_send_urgent_set = is_added or self._has_yielded
-            if is_added:
-                self._sent_steps = steps
-                return
         max_size_bits = min(end, body.free_bits // 2)
         if max_size_bits > body.free_bits - message_bits and rng.random() < 0.5:
             max_size_bits = body.free_bits - message_bits
@@ -154,22 +151,29 @@ class Liveness:
                 return
             part_count *= 2
 
-    def add_urgent_set(self, body: FrameBody, reserved_bits: int, now_us: int) -> bool:
-        """Add an exact set if it renews evidence that expires soon; return whether it is added."""
-        if self._sent_steps is None or not self._may_send_urgent_set:
-            return False
+    def is_renewal_due(self, now_us: int) -> bool:
+        """Return whether the readers' evidence of an owner is old, and this relay's is far newer.
+
+        The gain makes a renewal cross all further hops as one frame each, and not step by step.
+        """
+        if self._sent_steps is None:
+            return True
         steps = self._compute_steps(now_us)
-        # Readers count the timeout of an owner without evidence from their boot.
-        sent_steps = np.full(MAX_NODE_COUNT, self._clock.offset_us // LIVENESS_STEP_US)
-        sent_steps[: len(self._sent_steps)] = np.maximum(self._sent_steps, sent_steps[0])
-        sent_steps = sent_steps[: len(steps)]
-        is_expiring = sent_steps <= body.origin.time_us // LIVENESS_STEP_US - MAX_AGE_STEPS
-        if not (is_expiring & (steps > sent_steps)).any():
+        frame_step = (now_us + self._clock.offset_us) // LIVENESS_STEP_US
+        sent_steps = self._sent_steps[: len(steps)]
+        has_gain = np.minimum(steps, frame_step - 1) >= sent_steps + RENEWAL_GAIN_STEPS
+        return bool((has_gain & (sent_steps <= frame_step - RENEWAL_AGE_STEPS)).any())
+
+    def add_exact_set(self, body: FrameBody, reserved_bits: int, now_us: int) -> bool:
+        """Add a set with the age of every owner; return whether it fits."""
+        steps, step = self._compute_steps(now_us), body.origin.time_us // LIVENESS_STEP_US - 1
+        if not self._add_to_turn(body, _build_set(steps, step, range(len(steps))), reserved_bits):
             return False
-        if is_added := self._add_exact_set(body, steps, reserved_bits):
-            # The next turn is a whole one, so that messages do not starve.
-            self._sent_steps, self._may_send_urgent_set = steps, False
-        return is_added
+        if self._sent_steps is None:  # Readers count from their boot if they have no evidence.
+            self._sent_steps = np.full(MAX_NODE_COUNT, step)
+        sent_steps = self._sent_steps[: len(steps)]
+        sent_steps[:] = np.where(steps < 0, sent_steps, np.minimum(steps, step))
+        return True
 
     def add_window_set(self, body: FrameBody, now_us: int) -> None:
         """Add the newest set of all owners that fits into the free bits of `body`, if any."""
@@ -181,14 +185,6 @@ class Liveness:
         """Return, by address, the expiry risk that this node's evidence would remove."""
         frame_step = (now_us + self._clock.offset_us) // LIVENESS_STEP_US
         return self.risks.compute_gains(self._compute_steps(now_us), frame_step)
-
-    def _add_exact_set(self, body: FrameBody, steps: NDArray[np.int64], reserved_bits: int) -> bool:
-        """Add a set with the age of every owner; return whether it fits.
-
-        Where turns are minutes apart, evidence that each hop dates to an older step expires.
-        """
-        step = max(0, body.origin.time_us // LIVENESS_STEP_US - 1)
-        return self._add_to_turn(body, _build_set(steps, step, range(len(steps))), reserved_bits)
 
     def _add_partial_set(
         self, body: FrameBody, steps: NDArray[np.int64], max_size_bits: int

@@ -129,6 +129,12 @@ class GossipQueue:
             for item in self._items.values()
         )
 
+    def has_waiting_message(self) -> bool:
+        """Return whether a message is unsent, requested or known to be lost."""
+        return any(
+            isinstance(item.record, Message) and not item.is_repeat for item in self._items.values()
+        )
+
     def list_due_items(self, now_us: int) -> tuple[list[QueuedItem], list[QueuedItem]]:
         """Return the fresh items, least exposed first, and the others in FIFO order."""
         fresh_items, other_items = [], []

@@ -43,7 +43,6 @@ from cellmesh.protocol.wire.frames import (
 
 MIN_RECORD_SIZE_BITS = 24  # A header that follows another of its session.
 READER_TIMEOUT_CYCLES = 8  # A reader whose reports arrive half the time is then rarely forgotten.
-REQUEST_SIZE_BITS = 60
 # Exposure limits. They are tuned, not derived: journal/exposure.md has the measurements.
 MESSAGE_EXPOSURE = 3.3
 TRANSIT_EXPOSURE = 2.0  # Of a message of which this relay hears no reader, or one that was delayed.
@@ -203,8 +202,7 @@ class Relay:
         fresh_items += [item for item in answers if item.record.key in self._state.unacknowledged]
         answers = [item for item in answers if item.record.key not in self._state.unacknowledged]
         sizes_bits = self._list_message_sizes(body, fresh_items + answers)
-        longest_bits = max(sizes_bits, default=0) + REQUEST_SIZE_BITS
-        self._liveness.add_set(body, now_us, sum(sizes_bits), longest_bits)
+        self._liveness.add_set(body, now_us, sum(sizes_bits))
         if self.queue.has_parallel_paths():
             self.rows.set_evidence_gains(self._liveness.compute_gains(now_us))
         overdue_bits = self.rows.count_overdue_owners() * MIN_ROW_SIZE_BITS
