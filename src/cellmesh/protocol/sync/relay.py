@@ -57,6 +57,10 @@ OVERDUE_SHARE = 0.15  # Of any turn: the most that overdue evidence takes ahead 
 MAIL_ANSWER_SHARE = 0.8
 CELL_ANSWER_SHARE = 0.35
 REQUEST_SHARE = 0.4
+# Among many relays, answers that displace rows spend a budget. A heal fits into its capacity, and a
+# stream of new radios, each of which lacks all earlier mail, gets only its rate.
+ANSWER_RATE_SHARE = 0.3  # Of each turn.
+ANSWER_CAPACITY_TURNS = 3.0
 MAX_HEADER_COUNT = 8  # Before an answer.
 REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pushed records.
 MAX_WHOLE_SHARE = 0.45  # Of a turn. A longer record may be sent in fragments.
@@ -88,6 +92,8 @@ class Relay:
         self._sent_turns: deque[tuple[int, list[Key]]] = deque(maxlen=grid.colour_count)
         self._own_queued_us: dict[Key, int] = {}
         self._end_repeats_us: dict[Cell, int] = {}
+        self._turn_bits = 8 * grid.sizes_bytes[SlotKind.TURN]
+        self._answer_budget_bits = ANSWER_CAPACITY_TURNS * self._turn_bits
         self._unsent_message_count = 0  # Those that the last turn left.
         self.queue = GossipQueue(grid.round_us, grid.turn_interval_us)
         self.acknowledgements = PendingAcknowledgements(state.store)
@@ -274,9 +280,21 @@ class Relay:
     def _add_answers(
         self, body: FrameBody, classes: list[tuple[list[QueuedItem], float]], due_bits: int
     ) -> None:
+        self._answer_budget_bits = min(
+            self._answer_budget_bits + ANSWER_RATE_SHARE * self._turn_bits,
+            ANSWER_CAPACITY_TURNS * self._turn_bits,
+        )
+        is_budgeted = self.queue.has_parallel_paths() and due_bits >= body.free_bits
         for items, share in classes:
-            reserved_bits = min(due_bits, int(body.free_bits * (1 - share)))
-            self._add_items(body, items, reserved_bits, Purpose.REPAIR)
+            answer_bits = share * body.free_bits
+            if is_budgeted and not any(item.is_pushed and not item.is_sent for item in items):
+                answer_bits = min(answer_bits, self._answer_budget_bits)
+            if answer_bits > 0:
+                repair_bits = body.purpose_sizes_bits[Purpose.REPAIR]
+                reserved_bits = min(due_bits, int(body.free_bits - answer_bits))
+                self._add_items(body, items, reserved_bits, Purpose.REPAIR)
+                spent_bits = body.purpose_sizes_bits[Purpose.REPAIR] - repair_bits
+                self._answer_budget_bits -= spent_bits * is_budgeted
 
     def _list_topics(self, now_us: int) -> list[int]:
         """Return the topics of the readers in range. Rows are compared only while none changes."""
