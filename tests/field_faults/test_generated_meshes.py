@@ -11,12 +11,8 @@ from cellmesh.simulation.stepping import Simulation
 
 pytestmark = pytest.mark.slow
 
-LONG_CHAIN_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-limited-chain-gives-false-gone.md"
-)
 
-
-@pytest.mark.parametrize("hop_count", [10, pytest.param(25, marks=LONG_CHAIN_XFAIL)])
+@pytest.mark.parametrize("hop_count", [10, 25])
 def test_canyon_at_a_duty_cycle_of_one_percent_gives_no_false_gone_report(tmp_path, hop_count):
     scenario = generate_scenario(
         GeneratorSettings(20, Shape.CANYON, hop_count=hop_count, duration_s=4000)

@@ -91,9 +91,6 @@ def test_turn_that_yields_to_a_message_still_allows_an_urgent_set(ridge, monkeyp
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-limited-chain-gives-false-gone.md"
-)
 def test_long_messages_cross_eight_limited_repeaters(tmp_path):
     """Each repeater has four radios."""
     groups = [*range(8), *(index // 4 for index in range(32))]

@@ -97,7 +97,7 @@ class AirtimeBudget:
         return min(self._capacity_us, self._balance_us + (now_us - self._updated_us) * self._rate)
 
     def add_reserve(self, balance_us: int, priority: Priority) -> int:
-        """Return `balance_us` with the reserve for higher priorities, as far as the bucket holds."""
+        """Return `balance_us` plus the reserve for higher priorities, up to the capacity."""
         return int(min(balance_us + priority.value * self._turn_airtime_us, self._capacity_us))
 
     def has_surplus(self, now_us: int) -> bool:
