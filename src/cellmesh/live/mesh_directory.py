@@ -17,8 +17,8 @@ from cellmesh.errors import InputError
 from cellmesh.live.keys import MeshKeys
 from cellmesh.live.provisioned_values import refuse_edited_values
 from cellmesh.node.protocols import DEFAULT_PROTOCOL, get_node_factory, run_trial_boot
-from cellmesh.protocol.access.duty import DutyCycleError
 from cellmesh.protocol.core.node_state import RECORD_FORMAT_VERSION
+from cellmesh.protocol.provisioning import DutyCycleError
 from cellmesh.scenario.geometry import NO_FIX
 from cellmesh.scenario.loading import load_scenario, load_written_scenario
 from cellmesh.scenario.model import REFERENCE_SENSITIVITY_DBM, Scenario
@@ -219,7 +219,9 @@ def load_mesh(directory: DataDirectory, request: MeshRequest) -> StoredMesh:
     network = replace(keys.network, radio=create_radio_settings(scenario.settings.radio))
     try:
         return _validate_options(StoredMesh(manifest, scenario, MeshKeys(network, keys.nodes)))
-    except DutyCycleError as error:
+    except InputError as error:
+        if not isinstance(error.__cause__, DutyCycleError):
+            raise
         raise InputError(
             f"{directory.path / SCENARIO_NAME / 'scenario.toml'}: {error}. "
             "Edit that file and resume without a SCENARIO; the stored data is unchanged"

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 
 from cellmesh.errors import InputError
 from cellmesh.protocol.interface import BootContext, MeshNode, NodeFactory
-from cellmesh.protocol.provisioning import Provisioning
+from cellmesh.protocol.provisioning import DutyCycleError, Provisioning
 
 DEFAULT_PROTOCOL = "cells"
 
@@ -63,6 +63,8 @@ def run_trial_boot(
         factory(BootContext(provisioning, {}, random.Random(0), 0, options))
     except InputError:
         raise
+    except DutyCycleError as error:
+        raise InputError(str(error)) from error
     except Exception as error:
         is_option_error = isinstance(error, ValueError) and options
         cause = f"--option: {error}" if is_option_error else _describe_exception(error)

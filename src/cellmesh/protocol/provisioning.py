@@ -13,6 +13,10 @@ MAX_NODE_COUNT = 1 << ADDRESS_BITS
 KEY_SIZE_BYTES = 32
 
 
+class DutyCycleError(ValueError):
+    """`max_duty_cycle` leaves too little airtime to keep the evidence of running nodes fresh."""
+
+
 class NodeKind(StrEnum):
     HANDHELD = "handheld"
     VEHICLE = "vehicle"

@@ -3,10 +3,9 @@
 import math
 from enum import Enum
 
-from cellmesh.errors import InputError
 from cellmesh.protocol.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
 from cellmesh.protocol.context import SECOND_US, NodeContext
-from cellmesh.protocol.provisioning import Network
+from cellmesh.protocol.provisioning import DutyCycleError, Network
 
 MAX_RADIO_DUTY_CYCLE = 0.10  # On a battery.
 MAX_REPEATER_DUTY_CYCLE = 0.33
@@ -24,10 +23,6 @@ class Priority(Enum):
     MAIL = 0.5
     ROUTINE = 1.5
     SPARE = 2.5
-
-
-class DutyCycleError(InputError):
-    """`max_duty_cycle` leaves too little airtime to keep the evidence of running nodes fresh."""
 
 
 def compute_min_duty_cycle(network: Network) -> float:
