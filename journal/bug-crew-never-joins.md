@@ -38,5 +38,9 @@ windows, as if they were probes. That stays, because the old bug delivered nothi
 **Still open.** The join often misses the 2 minutes of promise 5. The clock, the route and the offer each have to get through, and the two new relays
 then have to find colours that the repeaters do not reuse. One that took 666 s gave 38 false gone reports. Two groups of over 32 do not advertise.
 
+**Tried for groups of over 32, and not kept.** Two groups of 40, with two repeaters each or none, seeds 1 to 3: 1 of 6 runs has no false gone report. Without the size limit, and
+the interval multiplied by (size / 32)^2, also 1 of 6; by (size / 12)^2, 3 of 6 in a shorter run, but one seed got worse. The likely cause, not traced: each group leaves few report slots idle,
+and its own advertisements fill them at the one radio that could hear the other group. Turns of unused colours are the larger idle resource.
+
 **Tests.** `tests/protocol/test_group_discovery.py`. Its first version allowed 8 minutes, which 2% of the runs miss, one of its own seeds among them; it now requires the join within the
 gone timeout, and an expected failure requires 2 minutes.

@@ -17,7 +17,7 @@ lap, so that radios no longer take a limited repeater for dead.
 
 **Cost.** Rows wait while a message does. At 0.01, the first frame after a boot is about a minute later.
 
-**Still open.** At 0.001 a node has 3.6 s in an hour, or three full turns. One repeater and three radios gave 16 false
+**Now [refused](minimum-duty-cycle.md).** At 0.001 a node has 3.6 s in an hour, or three full turns. One repeater and three radios gave 16 false
 gone reports in 9,000 s, and made a third of the deliveries. The same mesh at 0.01 gave none, and made all; [a larger one](bug-limited-repeater-gives-false-gone.md) needed another fix.
 
 No schedule keeps both promises there, at the default modem setting:
@@ -34,5 +34,5 @@ so at 420 s about one renewal in ten is at risk, and at 280 s the repeater is ov
 A schedule that sends only evidence would lower the count, and deliver nothing; it was not built. The bucket accrues only 1.8 s
 in an hour, because it must also hold a whole turn.
 
-**Tests.** tests/protocol/test_airtime_limits.py; `test_lowest_duty_cycle_limit_gives_no_false_gone_report` is an expected
-failure.
+**Tests.** tests/protocol/test_airtime_limits.py; `test_lowest_duty_cycle_limit_gives_no_false_gone_report` requires the refusal,
+and no false gone report at the least limit.

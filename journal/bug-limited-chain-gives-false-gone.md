@@ -1,4 +1,4 @@
-# A chain of repeaters reported running radios gone at a duty cycle limit of 0.01 (open from about 15 hops)
+# A chain of repeaters reported running radios gone at a duty cycle limit of 0.01
 
 **Found by** an independent tester (a model) of the fixes.
 
@@ -52,10 +52,11 @@ On a line of 8 repeaters with 4 radios each, six messages of 103 characters, see
 | Room in every other turn | 8, 13, 0, 57, 126 | 1, 3, 2, 0, 3 |
 | **And separate variables** | 1, 72, 0, 0, 3 | 0, 4, 4, 2, 3 |
 
-That line stays open, as `test_long_messages_cross_eight_limited_repeaters`. With 190 characters, none arrived on any of the first three.
+That line is `test_long_messages_cross_eight_limited_repeaters`. With 190 characters, none arrived on any of the first three.
 
-**Still open.** At 15 hops, five of eight seeds give 1 to 70 reports, many at 900 s: in a cold start a relay's first turn is at about 200 s. Hops take about
+**Then.** [Airtime by priority](limited-airtime.md) replaced these rules. Both tests pass, but other seeds of the line of 8 still miss messages, and one has false gone reports.
+Before it, at 15 hops, five of eight seeds give 1 to 70 reports, many at 900 s: in a cold start a relay's first turn is at about 200 s. Hops take about
 50 s each, so from about 17 the mean age alone is the timeout. A mesh whose exact set exceeds half a turn gains only the random delay.
 
 **Tests.** `tests/protocol/test_limited_chain.py`, and `test_canyon_at_a_duty_cycle_of_one_percent_gives_no_false_gone_report`,
-which is an expected failure at 25 hops.
+at 10 and 25 hops.

@@ -15,4 +15,7 @@ under such a limit a crew seldom advertises. `test_radio_without_spare_airtime_d
 | `9b6f197` | 8 | 87% | 2 |
 | With the fix | 5 | 96% | 1 |
 
+**Traced since.** Radios spent their whole balance on reports, so a recruited one had no airtime for a turn. With [airtime by priority](limited-airtime.md), 2 of the
+16 seeds of the test leave about 1% of the deliveries out; those two are not traced.
+
 **Test.** `test_limited_group_without_a_repeater_delivers_every_message`, an expected failure.
