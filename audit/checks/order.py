@@ -118,6 +118,19 @@ def get_report_times_s(index: RecordIndex) -> dict[tuple[str, CellName, Version]
             for connect in connects
             for name, cell in list_cells(connect.own_view)
         ]
+        # A poll before the subscription can have a version that `own_view` has already replaced.
+        starts_s = {each.connection: each.start_s for each in connects}
+        subscribed_s = {
+            each.connection: each.start_s for each in index.reads.get((node, "subscription"), ())
+        }
+        reports[:0] = [
+            (starts_s[read.connection], (node, name, cell.version))
+            for read in index.reads.get((node, "poll"), ())
+            if read.end_s <= subscribed_s.get(read.connection, -math.inf)
+            for view in read.views
+            if view.name == node
+            for name, cell in list_cells(view)
+        ]
     times_s: dict[tuple[str, CellName, Version], float] = {}
     for time_s, key in sorted(reports, key=lambda report: report[0]):
         times_s.setdefault(key, time_s)

@@ -195,6 +195,17 @@ def test_doctored_copy_is_reported(builder, cell, expected):
     assert builder.get_kinds() == expected
 
 
+def test_version_of_a_boots_first_poll_precedes_the_one_that_replaces_it(builder):
+    provisional, builder.status = replace(NEW, version=Version(1, 0xA, 3)), REPUBLISHED
+    builder.restart_node("owner", 700)
+    builder.poll_node(703, provisional, "owner")
+    builder.events.append(record.Read("owner", 2, "subscription", 704, 705, []))
+    builder.poll_node(710, REPUBLISHED, "owner")
+    write = CellWrite("status", provisional.value, provisional.version, "acknowledged")
+    builder.events.append(record.WriteUpdate("owner", 720, write))
+    assert builder.get_kinds() == set()
+
+
 def test_value_shown_before_its_write_is_reported(builder):
     builder.poll_node(405, NEW)
     assert builder.get_kinds() == {"unwritten_value"}
