@@ -61,6 +61,7 @@ class Presence:
         self.heard_us = [DISTANT_PAST_US] * MAX_NODE_COUNT
         self.returned_us: dict[int, int] = {}  # When each owner last booted, or ended a silence.
         self.first_contact_us = NEVER_US
+        self.row_written_us = DISTANT_PAST_US  # When a row last brought a recent write.
         self.jumped_us = DISTANT_PAST_US  # When this node last left a lagging clock.
         self.lagging_offset_us = 0  # Of that clock.
         # By kind and owner: when the held version, or an earlier one, was the owner's newest.
@@ -148,6 +149,8 @@ class Presence:
                 elif self._is_replacement(cell, now_us):
                     self._set_cell(cell, written_us)
                     new_cells.append(cell)
+                    if written_us > now_us - 2 * TICK_US:
+                        self.row_written_us = now_us
                     is_new = True
             if form is Form.FULL:
                 is_new |= self._prove_full_row(address, position, telemetry, text_hash, time_us)
@@ -325,6 +328,7 @@ class Presence:
             if address in self._gone:
                 self._set_gone(address, False)
             self._show_proven_cells(address, end is not None, now_us)
+            deadline_us = min(deadline_us, self._get_silence_start_us(address) + GONE_TIMEOUT_US)
         if now_us >= deadline_us or not is_live:
             self._is_live[address] = False
         if now_us >= deadline_us:
@@ -350,6 +354,7 @@ class Presence:
                 if cell := self._store.cells[kind][address]:
                     effects.shown_copies.append(create_copy(self._context.network, cell))
         if not mask and self._vouched_masks[address]:
+            self._silences_us.pop(address, None)  # A shown walk-in times out by its evidence.
             effects.changed_owners.append(address)
 
     def _set_gone(self, address: int, is_gone: bool) -> None:
