@@ -50,6 +50,8 @@ def read_until(subscription, is_expected):
 
 
 def test_cell_write_is_acknowledged_and_read_with_version_and_ages(ana, ben):
+    # A write before the first contact gets a second version, on the mesh's clock.
+    wait_until(lambda: ana.get_node("ben").state == "alive")
     with ben.subscribe(["nodes"]) as subscription:
         write = ana.set_status("en route ✓")
         assert (write.value, write.state) == ("en route ✓", "pending")
