@@ -18,6 +18,7 @@ from cellmesh.live.keys import MeshKeys
 from cellmesh.live.provisioned_values import refuse_edited_values
 from cellmesh.node.protocols import DEFAULT_PROTOCOL, get_node_factory, run_trial_boot
 from cellmesh.protocol.core.node_state import RECORD_FORMAT_VERSION
+from cellmesh.protocol.provisioning import DutyCycleError
 from cellmesh.scenario.geometry import NO_FIX
 from cellmesh.scenario.loading import load_scenario, load_written_scenario
 from cellmesh.scenario.model import REFERENCE_SENSITIVITY_DBM, Scenario
@@ -216,7 +217,15 @@ def load_mesh(directory: DataDirectory, request: MeshRequest) -> StoredMesh:
         log_notices(scenario)
     # The stored radio settings of an earlier release lack `max_duty_cycle`.
     network = replace(keys.network, radio=create_radio_settings(scenario.settings.radio))
-    return _validate_options(StoredMesh(manifest, scenario, MeshKeys(network, keys.nodes)))
+    try:
+        return _validate_options(StoredMesh(manifest, scenario, MeshKeys(network, keys.nodes)))
+    except InputError as error:
+        if not isinstance(error.__cause__, DutyCycleError):
+            raise
+        raise InputError(
+            f"{directory.path / SCENARIO_NAME / 'scenario.toml'}: {error}. "
+            "Edit that file and resume without a SCENARIO; the stored data is unchanged"
+        ) from error
 
 
 def _is_same_scenario(stored: Scenario, requested: Scenario) -> bool:
