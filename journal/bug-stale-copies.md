@@ -62,3 +62,5 @@ Tests: `test_millbrook_has_no_stuck_copy`, `test_no_copy_of_district_is_over_a_m
 
 These misses do not change the exit status of `run`, or every large mesh would fail it and hide the wrong answers:
 `test_run_that_misses_a_timing_promise_exits_with_status_1`.
+
+With the [new core](core.md), rows need no session, and all 24 seeds of `test_slow_modem_leaves_no_copy_stuck` pass.

@@ -51,3 +51,12 @@ a restarted reader started again from nothing. A round of patches had doubled th
 ## The wrong guess
 
 The plan was a core of 2,000 lines. It has about 2,500, because dating, gap policy and converted stamps are not in the model.
+
+## Open
+
+- After its clock jumps, a reader holds back a cell whose stamp is from another clock and below the held cell's write time, because the owner should
+  stamp the held one again. If the newer cell is from a third clock and an earlier boot, nobody does, and it waits for the catch-up time: 3 of 5,800 histories.
+- An owner that has lost its disk adopts whichever of its old cells a neighbour returns first, and shows it until a later one arrives (29 s in a live audit).
+  A reader that has also lost its disk can show it too (seed 307217). Listing an adopted cell as `last_known` for the catch-up time would hide most cases.
+- A mistyped recipient is accepted while a walk-in is unidentified, and stays `pending` until the ring evicts it. Its header is not pushed, so the sender's next
+  channel message waits for a request: 37 s instead of 2 s in one run.

@@ -122,14 +122,9 @@ def test_slow_modem_delivers_everything_and_reports_no_live_node_gone(start_case
     assert (result.violations, result.summary["intended_delivery_ratio"]) == ([], 1)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="The cold start takes over 15 minutes at this bit rate.",
-)
 @pytest.mark.slow
 def test_slow_modem_leaves_no_copy_stuck(tmp_path):
-    """About one run in three fails, so a single seed could pass by chance."""
+    """A stuck copy depends on the seed, so a single one could pass by chance."""
     scenario = load_scenario(CASES_DIRECTORY / "slow_modem")
     for seed in range(1, 25):
         mesh = Simulation(RunSetup(scenario.replace_seed(seed)), tmp_path / str(seed))
