@@ -90,8 +90,14 @@ def test_turn_that_yields_to_a_message_still_allows_an_urgent_set(ridge, monkeyp
     assert liveness.add_exact_set(body, 0, now_us)
 
 
+OPEN_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/limited-airtime.md"
+)
+
+
 @pytest.mark.slow
-def test_long_messages_cross_eight_limited_repeaters(tmp_path):
+@pytest.mark.parametrize("seed", [1, *(pytest.param(each, marks=OPEN_BUG) for each in (2, 3))])
+def test_long_messages_cross_eight_limited_repeaters(tmp_path, seed):
     """Each repeater has four radios."""
     groups = [*range(8), *(index // 4 for index in range(32))]
     nodes = tuple(
@@ -110,6 +116,6 @@ def test_long_messages_cross_eight_limited_repeaters(tmp_path):
     )
     messages = tuple(Message(time_s, 8, "radio-39", text) for time_s in range(1500, 3300, 300))
     settings = Settings(warmup_s=1400, duration_s=4500, radio=RadioConfig(max_duty_cycle=0.01))
-    scenario = Scenario("line", settings, nodes, links=links, messages=messages)
+    scenario = Scenario("line", settings, nodes, links=links, messages=messages).replace_seed(seed)
     summary = Simulation(RunSetup(scenario), tmp_path).finish().summary
     assert (summary["completed_delivery_count"], summary["false_gone_count"]) == (6, 0)
