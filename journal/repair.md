@@ -41,14 +41,31 @@ One seed's message tail varies by about 10 s between versions that differ in not
   notice waited 105 s behind them. Now only a summary causes a relay's filter of that topic, and a returned node waits.
 - **A relay's own backlog** waited in the one queue behind 100 answers: 1,950 s for 128 messages, against 450 to 800 s before. Putting it first gave 1,270 to 1,470 s. That is open.
 - **A walk-in's identity** came only with the general repair of cells, so its messages waited up to 1,500 s. A reader now requests it.
+- **A comparison of all rows spread through a busy mesh.** A radio that had just become a relay had seen no row change, and summarized the rows. Changing rows
+  never match, so filters caused filters, and radios offered thousands of cells. Two of four `morning` runs collapsed to a message p99 of about 1,000 s.
+  We first blamed the answer budget, and removed it. Now every node ignores that topic while it hears new rows.
+
+## The answer budget
+
+Newcomers in `morning`, and returning radios in `churn`, lack many messages. Answers to them took a quarter of the turns, and starved rows and with them
+evidence. Among many relays, answers that displace rows now spend a budget of 30% of the turns. Seeds 1, 2 and 3, with only that difference:
+
+| | Without | With |
+|---|---|---|
+| `churn`, message p99 (s), seeds 1 and 2 | 390, 77 | 101, 86 |
+| `churn`, false gone reports, seeds 1 and 2 | 40, 3 | 1, 5 |
+| `churn`, position p95 (s), seeds 1 and 2 | 1,527, 1,683 | 1,416, 1,376 |
+| `morning`, message p99 (s) | 75, 66, 198 | 82, 95, 68 |
+| `morning`, position p95 (s) | 1,037, 1,058, 1,159 | 911, 1,010, 1,098 |
+| `morning`, catch-up p99 (s) | 308, 394, 339 | 344, 364, 425 |
+
+It does not bind on `millbrook`. At 15%, `morning`'s catch-up took 885 s, and `churn` left up to 0.8% undelivered.
 
 ## Rejected after measuring
 
-| Option | `millbrook` message p99, seeds 1 to 3 | Elsewhere |
-|---|---|---|
-| A budget of 15% of the turns for answers that displace rows | 54, 43, 40 | `morning`: position p95 875 to 587 s, but message p99 69 to 184 s and catch-up 316 to 885 s; seed 2 left 1.8% undelivered. `churn`: 0.8% undelivered |
-| With it, two headers beside each pushed channel message | 67, 44, 45 | Position p95 rose by 7 to 24 s |
-| With it, vouching for a neighbour after 420 s instead of 300 s | 51, 52, 40 | Position p95 fell by up to 23 s; its effect on false gone reports was not measured |
+Each is compared with a version that gave a message p99 of 54, 43 and 40 s on `millbrook`.
 
-A budget starves mail exactly when readers return, and mail matters more than positions. Newcomers in `morning` each lack all earlier channel
-messages, and answers to them take a quarter of the turns. That needs a cheaper answer, not a cap.
+| Option | Message p99 (s) | Position p95 |
+|---|---|---|
+| Two headers beside each pushed channel message | 67, 44, 45 | 7 to 24 s more |
+| Vouching for a neighbour after 420 s instead of 300 s | 51, 52, 40 | Up to 23 s less. Its effect on false gone reports was not measured |
