@@ -6,6 +6,7 @@ import pytest
 
 from cellmesh.baselines.options import ManagedFloodOptions, RepeaterFloodOptions, parse_options
 from cellmesh.cli.experiment import finish_experiment
+from cellmesh.errors import InputError
 from cellmesh.planning import capacity
 from cellmesh.planning.cases import Case, CaseResult, Variant, run_cases
 from cellmesh.planning.comparison import select_rows
@@ -19,7 +20,6 @@ from cellmesh.scenario.generator import GeneratorSettings
 from cellmesh.scenario.geometry import METRES_PER_DEGREE
 from cellmesh.scenario.loading import load_scenario
 from cellmesh.scenario.model import ChannelConfig, Node, NodeKind, Scenario, Settings
-from cellmesh.simulation.scheduler import SimulationError
 
 
 def create_result(case, on_time_ratio, p95_s, max_s=None):
@@ -159,7 +159,7 @@ def test_router_names_survive_the_options():
 
 def test_failed_case_is_named():
     case = Case(create_line_scenario(), Variant("flood", "typo", {"hop_limt": "3"}))
-    with pytest.raises(SimulationError, match=r"flood \(typo\) on line, seed 1 failed"):
+    with pytest.raises(InputError, match=r"flood \(typo\) on line, seed 1: .*hop_limt"):
         list(run_cases([case], 1))
 
 
