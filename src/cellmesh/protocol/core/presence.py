@@ -70,6 +70,7 @@ class Presence:
         self._last_rows: list[Row | None] = [None] * MAX_NODE_COUNT  # Most rows are repeats.
         self._vouched_masks = [0] * MAX_NODE_COUNT  # By owner, a bit for each kind.
         self._is_live = [False] * MAX_NODE_COUNT  # It has recent evidence, and no end in force.
+        self._ends_received_us: dict[int, int] = {}
         self._gone: set[int] = set(context.load_record(GONE_KEY, ()))
         # When the timeout of an owner without evidence started, if not at the boot.
         self._silences_us: dict[int, int] = {
@@ -106,6 +107,8 @@ class Presence:
         else:
             return False
         if kind == END:
+            if is_new:
+                self._ends_received_us[address] = now_us
             position, telemetry = list_last_cells(cell)
             for last in filter(None, (position, telemetry)):
                 if is_newer_cell(last, store.cells[last.kind][address]):
@@ -313,14 +316,20 @@ class Presence:
         heard_us, end = self.heard_us[address], self._get_end(address)
         deadline_us = self._get_silence_start_us(address) + GONE_TIMEOUT_US
         is_live = now_us < heard_us + GONE_TIMEOUT_US
-        # An end from before this boot may have been followed by a boot of its owner.
+        # Repair may bring an old end before the evidence of its owner's next boot.
+        received_us = self._ends_received_us.get(address, 0)
         if end is not None and heard_us >= 0:
             ended_us = max(self._store.written_us[END][address], heard_us - END_MARGIN_US)
             if not self._has_texts(address, end.value[-1]):
                 ended_us += LAST_CELLS_TIMEOUT_US
+            if received_us > ended_us + SHUTDOWN_NOTICE_US:
+                ended_us = received_us + SHUTDOWN_NOTICE_US // 2
             deadline_us = min(deadline_us, ended_us)
         elif end is not None:
-            deadline_us = min(deadline_us, self.first_contact_us + self.catch_up_us)
+            settled_us = received_us + SHUTDOWN_NOTICE_US
+            deadline_us = min(
+                deadline_us, max(self.first_contact_us + self.catch_up_us, settled_us)
+            )
         # The host reports copies before events, so a gone report ends what these effects show.
         is_live = is_live and OwnerGone(address) not in self._context.effects.events
         if is_live and (end is None or (address not in self._gone and heard_us >= 0)):
