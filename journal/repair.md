@@ -69,3 +69,8 @@ Each is compared with a version that gave a message p99 of 54, 43 and 40 s on `m
 |---|---|---|
 | Two headers beside each pushed channel message | 67, 44, 45 | 7 to 24 s more |
 | Vouching for a neighbour after 420 s instead of 300 s | 51, 52, 40 | Up to 23 s less. Its effect on false gone reports was not measured |
+
+## Open
+
+After a sender has lost its disk twice, a relay can request evicted messages for over an hour, and each request is answered with the ring's headers (5 of 26 random
+seeds). `GapPolicy._is_below_ring` bounds a missing message's stamp by that of the message which links to it. A tighter bound gave a loss without a gap notice.
