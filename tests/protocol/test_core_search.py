@@ -221,7 +221,7 @@ class History:
                     receiver.receive_all(sender)
                     self.check_nodes()
 
-    def heal_and_check(self):
+    def heal_and_check(self, exchange_interval_s=40):
         if self.owner.state.is_ended:
             self.restart_node("ana")
         self.log.append("heal")
@@ -230,7 +230,7 @@ class History:
             if not node.state.clock.is_set:
                 node.state.note_clock(None, node.now_us)
         for _ in range(3):
-            self.timeline.advance(40)
+            self.timeline.advance(exchange_interval_s)
             self.exchange_all()
         while any(
             each.state.list_missing_messages(self.owner.address, False)
@@ -289,7 +289,15 @@ def test_cell_from_a_third_clock_is_accepted_within_two_minutes(
     run_histories(provisionings, monkeypatch, False, ring_size, [seed])
 
 
-def run_histories(provisionings, monkeypatch, has_lost_disks, ring_size, seeds):
+@pytest.mark.parametrize(("ring_size", "seed"), HELD_BACK_CASES)
+def test_history_with_a_held_back_cell_keeps_the_other_promises(
+    provisionings, monkeypatch, ring_size, seed
+):
+    """The expected failure above stops before the checks of the messages."""
+    run_histories(provisionings, monkeypatch, False, ring_size, [seed], exchange_interval_s=400)
+
+
+def run_histories(provisionings, monkeypatch, has_lost_disks, ring_size, seeds, **heal_options):
     for name, module in list(sys.modules.items()):
         if name.startswith("cellmesh.protocol.core.") and hasattr(module, "RING_SIZE"):
             monkeypatch.setattr(module, "RING_SIZE", ring_size)
@@ -298,7 +306,7 @@ def run_histories(provisionings, monkeypatch, has_lost_disks, ring_size, seeds):
         try:
             for _ in range(history.rng.randint(5, 50)):
                 history.run_action()
-            history.heal_and_check()
+            history.heal_and_check(**heal_options)
         except Exception as error:
             error.add_note("\n".join([f"{seed=}", *history.log]))
             raise
