@@ -4,14 +4,14 @@ Groups choose their colours independently while they are parted. If only relays 
 after the heal, a report slot is the one place where their frames need not collide.
 """
 
-from cellmesh.protocol.access.slots import REPORT_COUNT, SlotGrid, SlotKind
+from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.core.presence import Presence
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 
 MAX_PROBE_INTERVAL_LAPS = 2  # Probes then take at most 2% of the air.
 MAX_GROUP_SIZE = 32  # A larger group has few idle slots, and its relays have many links.
-SLOT_COUNT = 2 * REPORT_COUNT  # From which an advertisement draws, like any extra frame.
+EXTRA_ROUNDS = 2  # From whose report slots an advertisement draws, like any extra frame.
 
 
 class GroupDiscovery:
@@ -57,7 +57,8 @@ class GroupDiscovery:
     def draw_idle_slot(self, first_slot: int, now_us: int) -> int | None:
         """Return one of the next report slots that no owner of this group has, if there is any."""
         grid = self._grid
-        slots = [grid.find_slot(SlotKind.REPORT, first_slot, each) for each in range(SLOT_COUNT)]
+        counts = range(EXTRA_ROUNDS * grid.report_count)
+        slots = [grid.find_slot(SlotKind.REPORT, first_slot, each) for each in counts]
         own_slot = grid.find_report_slot(self._address, first_slot)
         slots = [each for each in slots if each != own_slot and self.is_slot_idle(each, now_us)]
         return self._rng.choice(slots) if slots else None

@@ -16,25 +16,27 @@ from cellmesh.protocol.core.presence import GONE_TIMEOUT_US, SHUTDOWN_NOTICE_US
 from cellmesh.protocol.provisioning import Network, NodeKind, RadioSettings
 
 # journal/slot-grid.md has the measurements behind these.
+MIN_REPORT_COUNT = 2
 REPORT_COUNT = 4
+ROUND_REPORT_COUNT = 17  # The turns of a round can spread so many reports.
 REPORT_SIZE_BYTES = 22  # The envelope takes 10; a full row, or a fix with three predecessors, 12.
 WINDOW_SIZE_BYTES = 49  # Holds about nineteen in twenty field messages whole.
 TURN_COUNT = 3
 MIN_TURN_SIZE_BYTES = 110  # Below this, the preamble and the headers take over a third of a turn.
 MAX_TURN_SIZE_BYTES = 250
 TURN_BASE_SIZE_BYTES = 58  # For everything but rows.
-ROW_SIZE_BYTES = 16  # Of turns, for each owner with a slot in the round: 4 turns of 4 bytes.
+ROW_SIZE_BYTES = 9  # Of turns, for each owner with a slot in the round.
 # Turn counts and sizes for a mesh whose cycle is too long for promise 4 only with the usual turns.
 SHORT_TURNS = ((2, 110), (2, 88))
 MAX_FRESH_CYCLE_US = 29_000_000  # Two cycles, for one lost report, then fit into 60 s.
-# Independent relays capture different reports from one slot: about FACTOR * sqrt(relays) - OFFSET
-# at a capture rate of 90%. Two relays capture only one.
-LANE_FACTOR = 0.92
-LANE_OFFSET = 0.32
+# Independent relays capture different reports from one slot. Two relays capture only one.
+LANES_PER_RELAY = 0.2
+MAX_LANE_COUNT = 9.0
 OWNERS_PER_RELAY = 16  # Assumed where radios must relay.
 RELAYS_PER_TURN = 2
 MIN_COLOUR_COUNT = 8  # A line of relays that hear two on either side needs 5; radios add some.
 MAX_COLOUR_COUNT = 20  # About as many repeaters as one radio hears.
+SPREAD_ROUNDS = 4  # Most readers have a pushed record after so many, or after a lap.
 CATCH_UP_CYCLES = 3  # At a capture rate of 80%, under 1% of the owners lose so many reports.
 GAP_TIMEOUT_LAPS = 6  # Three attempts of a request and its answer.
 CLOCK_ERROR_US = 1_000  # Two clocks drift this far apart in 25 s.
@@ -56,7 +58,9 @@ class SlotGrid:
         self.owner_count = max(roster, default=0) + 1
         self._group_size = max(REPORT_COUNT, self.owner_count)  # The owners that a cycle holds.
         relay_count = max(len(self.repeaters), self.owner_count / OWNERS_PER_RELAY)
-        self.lane_count = max(1.0, LANE_FACTOR * math.sqrt(relay_count) - LANE_OFFSET)
+        self.lane_count = min(1 + LANES_PER_RELAY * max(0, relay_count - 2), MAX_LANE_COUNT)
+        report_count = round(ROUND_REPORT_COUNT / self.lane_count)
+        self.report_count = min(max(report_count, MIN_REPORT_COUNT), REPORT_COUNT)
         needed_count = min(len(self.repeaters) / RELAYS_PER_TURN, MAX_COLOUR_COUNT)
         self.colour_count = max(MIN_COLOUR_COUNT, 2 * math.ceil(needed_count / 2))
         # Not in roster order, in which a regular layout would pair neighbours.
@@ -65,7 +69,7 @@ class SlotGrid:
             key: index % self.colour_count for index, key in enumerate(shuffled)
         }
         self._cycle_report_count = max(REPORT_COUNT, math.ceil(self.owner_count / self.lane_count))
-        row_size_bytes = ROW_SIZE_BYTES * self.lane_count * REPORT_COUNT / TURN_COUNT
+        row_size_bytes = ROW_SIZE_BYTES * self.lane_count * self.report_count / TURN_COUNT
         size_bytes = max(MIN_TURN_SIZE_BYTES, round(TURN_BASE_SIZE_BYTES + row_size_bytes))
         usual_turns = (TURN_COUNT, min(size_bytes, MAX_TURN_SIZE_BYTES))
         # With more repeaters than colours, rows cross too many hops for short turns to carry them.
@@ -93,7 +97,7 @@ class SlotGrid:
         }
         self.sizes_bytes = {kind: radio.get_max_size_bytes(airtimes_us[kind]) for kind in SlotKind}
         self._kinds = (
-            [SlotKind.REPORT] * REPORT_COUNT + [SlotKind.WINDOW] + [SlotKind.TURN] * turn_count
+            [SlotKind.REPORT] * self.report_count + [SlotKind.WINDOW] + [SlotKind.TURN] * turn_count
         )
         # A node can sync what it received in one slot and still send in the next.
         guard_us = radio.turnaround_us + SYNC_DURATION_US + CLOCK_ERROR_US
@@ -101,7 +105,8 @@ class SlotGrid:
         self._offsets_us = list(accumulate(durations_us[:-1], initial=0))
         self.round_us: int = sum(durations_us)
         self.lap_us: int = self.round_us * self.colour_count // turn_count
-        self.cycle_us: int = self.round_us * self._cycle_report_count // REPORT_COUNT
+        self.cycle_us: int = self.round_us * self._cycle_report_count // self.report_count
+        self.spread_us = max(SPREAD_ROUNDS * self.round_us, self.lap_us)
         self._indexes = {
             kind: [index for index, other in enumerate(self._kinds) if other is kind]
             for kind in SlotKind

@@ -33,7 +33,8 @@ OWN_KEY_PREFIX = "own/"
 UNSET_WALL_US = 0
 # A boot's time on the mesh clock can be this far before an earlier write, if all nodes were off.
 MAX_CLOCK_PAUSE_US = 120 * SECOND_US
-MAX_ROW_AGE_US = 960 * SECOND_US  # With older cells, a full row may not fit into a report.
+# With older cells, a full row may not fit into a report.
+MAX_ROW_AGES_US = {POSITION: 3_600 * SECOND_US, TELEMETRY: 780 * SECOND_US}
 
 
 class OwnCell(msgspec.Struct, array_like=True):
@@ -83,9 +84,8 @@ class Owner:
         cell = self.get_cell(kind)
         if cell is None or kind not in self._boot_writes_us:
             return False
-        is_short = (
-            cell.stamp % TICK_MS == 0 and now_us < self._boot_writes_us[kind] + MAX_ROW_AGE_US
-        )
+        is_recent = now_us < self._boot_writes_us[kind] + MAX_ROW_AGES_US.get(kind, 0)
+        is_short = cell.stamp % TICK_MS == 0 and is_recent
         return (
             kind not in ROW_KINDS
             or is_short

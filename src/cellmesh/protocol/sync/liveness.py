@@ -34,6 +34,7 @@ LAG_SIZE_BITS = 3  # Of those. A set in which no exception has a lag omits them.
 HEADER_SIZE_BITS = 28
 SENDER_COUNT = 6  # Of the relays that a node hears, so many send a set in a lap.
 SENDER_AGE_RANGE_STEPS = (5, 9)  # Over these ages of a set with lags, ever fewer relays send it.
+AGED_SET_RELAY_COUNT = 1000
 MAX_PART_COUNT = 16  # Then a reader hears of each owner about once in a step, whatever it costs.
 # Under a duty cycle limit, a relay renews the evidence that it last sent once that has this age,
 RENEWAL_AGE_STEPS = 6
@@ -128,6 +129,8 @@ class Liveness:
         max_size_bits = max(max_size_bits, LIVENESS_SIZE_BITS)
         is_starting = now_us < MAX_AGE_STEPS * LIVENESS_STEP_US  # Its evidence is incomplete.
         if self._add_partial_set(body, steps, max_size_bits) or is_starting:
+            return
+        if self.relay_count >= AGED_SET_RELAY_COUNT:
             return
         # Many relays send the same set. Fewer and longer ones take as many bits, and are newer.
         share = min(1, SENDER_COUNT / (1 + self.relay_count))

@@ -29,7 +29,6 @@ from cellmesh.protocol.sync.liveness import Liveness
 from cellmesh.protocol.sync.queue import FRESH_ROUNDS, GossipQueue, QueuedItem
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
-from cellmesh.protocol.sync.summaries import PUSH_ROUNDS
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     ALL_TOPIC,
@@ -64,6 +63,7 @@ MAX_HEADER_COUNT = 8  # Before an answer.
 REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pushed records.
 MAX_WHOLE_SHARE = 0.45  # Of a turn. A longer record may be sent in fragments.
 IDLE_SUMMARY_COUNT = 4
+PARALLEL_SUMMARY_SCORE = 2.5
 OWN_RECORD_COUNT = 8  # So many of this node's unacknowledged records are queued at a time.
 
 
@@ -122,7 +122,10 @@ class Relay:
         is_returned = (
             session_id != last_session_id or now_us > heard_us + self._state.presence.catch_up_us
         )
-        if is_returned:
+        # Among many relays, a running radio is seldom captured by the distant ones.
+        if is_returned and (
+            last_session_id not in (None, session_id) or not self.queue.has_parallel_paths()
+        ):
             self.rows.note_returned_reader(now_us)
         if (member := self._state.directory.get_member(sender)) is None:
             return
@@ -162,7 +165,7 @@ class Relay:
         if not (topics := list_topics(record)):
             return
         created_us = now_us if isinstance(record, Receipt) else store.get_created_us(record)
-        settled_us = now_us + PUSH_ROUNDS * self._grid.round_us
+        settled_us = now_us + self._grid.spread_us
         for topic in (topics[0], ALL_TOPIC):
             self._repair.summarizer.note_change(topic, settled_us)
         limit = self._get_exposure_limit(record, now_us)
@@ -267,6 +270,8 @@ class Relay:
         if are_answers_first and any(item.demand > 0 for item in mail[1:]):
             return
         summary_count, min_score = (IDLE_SUMMARY_COUNT, 0.25) if is_idle else (1, 1.0)
+        if self.queue.has_parallel_paths() and not is_idle:
+            min_score = PARALLEL_SUMMARY_SCORE
         repair.summarizer.add_summaries(
             body, self._list_topics(now_us), summary_count, min_score, now_us
         )
@@ -303,7 +308,7 @@ class Relay:
             if heard_us > since_us and self._repair.index.count_records(topic)
         ]
         changed_us = max(self.rows.changed_us, self._state.presence.row_written_us)
-        is_quiet = now_us > changed_us + PUSH_ROUNDS * self._grid.round_us
+        is_quiet = now_us > changed_us + self._grid.spread_us
         if is_quiet:
             self._repair.summarizer.note_change(ROWS_TOPIC, changed_us)
         return [ALL_TOPIC, CELLS_TOPIC, ROWS_TOPIC if is_quiet else LAST_ROWS_TOPIC, *topics]
@@ -383,7 +388,9 @@ class Relay:
             if body.add_item(update, item_purpose, item_reserve_bits):
                 item.offset = 0
                 self.queue.note_send(item, 1)
-                if item_purpose and isinstance(item.record, Message):
+                if isinstance(item.record, Message) and (
+                    item_purpose or self.queue.has_parallel_paths()
+                ):
                     self._add_headers(body, item.record, item_purpose, item_reserve_bits)
             elif body.count_bits(update) > max_whole_bits and (
                 fragment := self._fragmenter.add_fragment(

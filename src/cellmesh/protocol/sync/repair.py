@@ -19,7 +19,7 @@ from functools import reduce
 from itertools import pairwise
 from typing import NamedTuple
 
-from cellmesh.protocol.access.slots import SlotGrid
+from cellmesh.protocol.access.slots import SPREAD_ROUNDS, SlotGrid
 from cellmesh.protocol.context import NEVER_US, NodeContext
 from cellmesh.protocol.core.gaps import IDENTITY_NUMBERS, MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
@@ -37,7 +37,7 @@ from cellmesh.protocol.sync.index import (
     split_range,
 )
 from cellmesh.protocol.sync.offers import Offers
-from cellmesh.protocol.sync.summaries import PUSH_ROUNDS, Summarizer, find_settled_bound
+from cellmesh.protocol.sync.summaries import Summarizer, find_settled_bound
 from cellmesh.protocol.values import RING_SIZE
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
@@ -271,7 +271,7 @@ class Repair:
         Changing rows never match. Most owners seem silent to a node that has just returned.
         """
         if topic == ROWS_TOPIC:
-            return now_us < self._state.presence.row_written_us + PUSH_ROUNDS * self._grid.round_us
+            return now_us < self._state.presence.row_written_us + self._grid.spread_us
         return topic == LAST_ROWS_TOPIC and now_us < self.returned_us + self._grid.catch_up_us
 
     def _is_silent(self, address: int, now_us: int) -> bool:
@@ -295,7 +295,7 @@ class Repair:
             if self._requests_due_us.pop(sender, None):
                 self.has_progress = True
             return
-        due_us = now_us + round_us + self._draw_delay_us(message.recipient) // PUSH_ROUNDS
+        due_us = now_us + round_us + self._draw_delay_us(message.recipient) // SPREAD_ROUNDS
         if (planned := self._requests_due_us.get(sender)) is not None:
             due_us = (
                 max(min(planned[0], due_us + round_us), now_us)
@@ -378,7 +378,7 @@ class Repair:
             del differences[:count]
             self._awaited_topics.add(topic)
         if repeats and not differences:
-            self._topics_due_us[topic] = now_us + PUSH_ROUNDS * self._grid.round_us
+            self._topics_due_us[topic] = now_us + self._grid.spread_us
         differences[:] = sorted(differences + repeats, reverse=True)
         if not differences:
             del self._differences[topic], self._topics_due_us[topic]

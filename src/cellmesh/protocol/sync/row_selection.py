@@ -25,22 +25,23 @@ from cellmesh.protocol.wire.frames import Rows
 MIN_ROW_SIZE_BITS = 7  # Few frames average less; it bounds the rows that are considered.
 MISS_SHARE = 0.2  # Of a relay's readers, in one of its turns.
 # A new fix adds a lag of 1. journal/exposure.md has the measurements behind the other weights.
+OVERDUE_LAG = 0.7
 HEARTBEAT_WEIGHT = 0.35  # For each fifth of the timeout by which the evidence advances.
 HEARTBEAT_DOUBLING_US = 135 * SECOND_US  # So unsent evidence outranks a fix after three cycles.
-EXPIRY_RISK_WEIGHT = 2 * HEARTBEAT_WEIGHT  # So an owner is overdue from a risk of 1.
+EXPIRY_RISK_WEIGHT = OVERDUE_LAG  # So an owner is overdue from a risk of 1.
 TELEMETRY_WEIGHT = 0.15  # For each cycle since the previous change, up to the longest interval.
 UNCHANGED_WEIGHT = 0.03  # Of a full row that only lets restarted readers vouch for their copies.
 STILL_WEIGHT = 0.1  # The same for an unchanged position.
-NEIGHBOUR_GAIN = 2  # A row beside another costs half as much, so it may go along with that one.
+RETURN_WEIGHT = 0.2
+STOP_WEIGHT = 0.25
+NEIGHBOUR_GAIN = 1.6  # A row beside another costs half as much, so it may go along with that one.
 AGEING_FACTOR = 0.5  # Applies over a cycle, by which time a row is about to be replaced.
-PRIORITY_STEP = 0.8  # In natural logarithms: half an exposure. Ties go by address.
 REQUESTED_LAG = 0.5
 ECHO_LAG = 0.3  # Of a repeated report. One send takes it to about `DUE_LAG`.
 DUE_LAG = 0.03  # A fix has less after two exposures, and is then a mere repeat.
 MAX_OVERDUE_CYCLES = 4 * MAX_FULL_ROW_CYCLE_COUNT
 REPORT_JITTER_CYCLES = 0.4  # The shift of a lane, and the rounding to ticks.
 RETURN_TIMEOUT_US = GONE_TIMEOUT_US // 3  # A returning reader needs full rows for this long.
-MIN_LAG = 1e-200
 MAX_LAG = 1e6
 # For a relay on a single path; journal/deep-meshes.md has the measurements.
 PATH_HEARTBEAT_WEIGHT = 0.1  # A liveness set in every turn already crosses each hop.
@@ -79,14 +80,20 @@ class RowSelector:
             self._add_skipped_lags(new_rows)
         else:
             self._add_overdue_lags(new_rows, now_us)
-        is_still_weighted = (
-            not self.is_single_path or now_us < self._returned_us + RETURN_TIMEOUT_US
-        )
+        is_still_weighted = now_us < self._returned_us + RETURN_TIMEOUT_US
         for address, form, _, position, telemetry, _, _ in new_rows:
             self._reported_us[address] = now_us
             if position != self._positions[address]:
                 self._positions[address], self.changed_us = position, now_us
                 fix_lags[address] += 1
+            elif not self.is_single_path:
+                # The readers that missed the last fix get fewer with each repeat.
+                age_us = now_us - self._state.store.written_us[POSITION][address]
+                fix_lags[address] = max(
+                    fix_lags[address],
+                    STOP_WEIGHT * min(1, (self._grid.cycle_us / max(1, age_us)) ** 2),
+                    RETURN_WEIGHT * is_still_weighted,
+                )
             elif is_still_weighted:
                 fix_lags[address] += STILL_WEIGHT
             else:
@@ -103,10 +110,10 @@ class RowSelector:
                     weight = 1
                 full_lags[address] += weight if telemetry != previous else unchanged_weight
         factor = MISS_SHARE**exposure
-        for address, form, tick, _, _, _, _ in rows:
+        for address, form, tick, position, _, _, _ in rows:
             if tick > self._ticks[address]:
                 advance_us = (tick - self._ticks[address]) * TICK_US
-                if advance_us >= GONE_TIMEOUT_US and self._ticks[address] >= 0:
+                if advance_us >= GONE_TIMEOUT_US:
                     self._returned_us = now_us
                 advance_us = min(advance_us, self._heartbeat_us)
                 lag = heartbeat_lags[address] * 2 ** (advance_us / HEARTBEAT_DOUBLING_US)
@@ -114,7 +121,9 @@ class RowSelector:
                 heartbeat_lags[address] = min(lag, MAX_LAG)
                 self._ticks[address], self._reported_us[address] = tick, now_us
             if not exposure:  # The owner's own report, which needs an echo even if it is not new.
-                lags = self._lags[min(form, Form.FIX)]
+                age_us = tick * TICK_US - position.stamp * 1_000 if position else 0
+                is_still = age_us > self._grid.cycle_us and not self.is_single_path
+                lags = self._lags[Form.HEARTBEAT if is_still else min(form, Form.FIX)]
                 lags[address] = max(lags[address], ECHO_LAG)
                 self._reported_us[address] = now_us
             heartbeat_lags[address] *= factor
@@ -144,7 +153,7 @@ class RowSelector:
     def count_overdue_owners(self) -> int:
         """Return of how many owners two reports or more have not been passed on."""
         lags = np.maximum(self._lags[Form.HEARTBEAT], self._min_heartbeat_lags)
-        return int((lags > 2 * HEARTBEAT_WEIGHT).sum())
+        return int((lags > OVERDUE_LAG).sum())
 
     def list_rows(self, max_count: int, now_us: int) -> tuple[list[Row], int]:
         """Return the rows by priority, and how many are due. An owner recurs in each form."""
@@ -158,9 +167,7 @@ class RowSelector:
         for shift in (1, -1, 2, -2, 1, -1):
             lags = np.clip(np.roll(lags, shift, 1), lags, NEIGHBOUR_GAIN * own_lags)
         lags = lags[:, addresses].T.ravel()
-        order = np.argsort(np.round(np.log(lags + MIN_LAG) / -PRIORITY_STEP), kind="stable")[
-            :max_count
-        ]
+        order = np.argsort(-lags, kind="stable")[:max_count]
         indexes, forms = np.divmod(order, len(Form))
         rows = [
             self._state.get_row(address, Form(form), now_us)

@@ -23,7 +23,6 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import ALL_TOPIC, ROW_TOPICS, SUBSECOND_KEY_BITS, Summary
 from cellmesh.protocol.wire.repair_codec import MAX_RANGE_COUNT, get_key_limit
 
-PUSH_ROUNDS = 4  # Most readers have a pushed record by then, so no summary covers a newer one.
 RANGE_SIZE = 6  # A filter of so many records fits into a report.
 RANGE_SIZE_BITS = 15  # A bound and a hash.
 RANGE_GROWTH = 4  # Of each older range of a summary: a reader seldom lacks an old record.
@@ -38,7 +37,7 @@ def find_settled_bound(topic: int, body: FrameBody, grid: SlotGrid) -> int:
     limit = get_key_limit(topic, body.origin)
     if topic in ROW_TOPICS:
         return limit
-    push_key_count = PUSH_ROUNDS * grid.round_us // SECOND_US + 1 << SUBSECOND_KEY_BITS
+    push_key_count = grid.spread_us // SECOND_US + 1 << SUBSECOND_KEY_BITS
     return choose_bound(limit - push_key_count - push_key_count // 4, limit - push_key_count)
 
 

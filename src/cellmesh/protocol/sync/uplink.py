@@ -6,7 +6,7 @@ one in each cycle and one for each answered request, so a failing channel carrie
 
 from cellmesh.protocol.access.backbone import SILENT_PARENT_LAPS, Backbone
 from cellmesh.protocol.access.congestion import RequestAdmission
-from cellmesh.protocol.access.slots import REPORT_COUNT, SlotGrid, SlotKind
+from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
@@ -125,7 +125,7 @@ class Uplink:
             )
         if not is_due:
             return None
-        skip_count = self._context.rng.randrange(SPREAD_ROUNDS * REPORT_COUNT)
+        skip_count = self._context.rng.randrange(SPREAD_ROUNDS * self._grid.report_count)
         return self._grid.find_slot(SlotKind.REPORT, first_slot, skip_count)
 
     def note_report(self, sender: int, slot: int, has_request: bool) -> None:

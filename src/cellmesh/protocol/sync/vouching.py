@@ -9,7 +9,7 @@ from cellmesh.protocol.core.rows import TICK_US, Form, Row
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 
-STALE_AGE_US = GONE_TIMEOUT_US // 3  # Longer than the cycle of the largest mesh.
+STALE_AGE_US = 7 * LIVENESS_STEP_US  # A liveness set has shown newer evidence by then.
 MIN_GAIN_US = 2 * LIVENESS_STEP_US  # Rounding to a step takes up to half of it.
 MAX_SET_COUNT = 3  # A third of a window. A report has room for one.
 

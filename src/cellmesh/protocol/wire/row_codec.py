@@ -1,7 +1,9 @@
 """Bit coding of rows and liveness sets, which take most of the air."""
 
+from typing import NamedTuple
+
 from cellmesh.protocol.core.grid import GridPoint
-from cellmesh.protocol.core.records import POSITION, SECOND_MS, TELEMETRY, TEXT_HASH_BITS, Cell
+from cellmesh.protocol.core.records import POSITION, ROW_KINDS, SECOND_MS, TELEMETRY, TEXT_HASH_BITS, Cell
 from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError, fold_signed
@@ -17,8 +19,11 @@ from cellmesh.protocol.wire.record_codec import MAX_STAMP_CODE, read_value, writ
 TYPICAL_COORDINATE_BITS = 10  # 20 km on the default grid.
 MAX_COORDINATE_BITS = 30  # The Earth needs 29 on the finest grid.
 RICE_ORDER_BITS = 3
+FORMS = tuple(Form)
+SHORT_LAYOUT = len(FORMS)  # A fix whose stamp is the start of its row's tick.
+LAYOUT_BITS = 2
 TICK_ORDER = 1  # Of the difference from the previous row's tick.
-CELL_TICK_ORDER = 3  # Of the difference from the row's tick.
+CELL_TICK_ORDER = 2  # Of the difference from the row's tick.
 SUBTICK_BITS = 5  # For the seconds.
 DIFFERENCE_ORDER = 3  # Crew members are about 4 grid cells apart on each axis.
 MAX_NEIGHBOUR_GAP = 12  # Rows whose addresses are farther apart are not of one crew.
@@ -43,6 +48,32 @@ def _read_gap(reader: BitReader, order: int) -> int:
     return 2 + reader.read_bits(1) if reader.read_flag() else 4 + reader.read_unsigned(order)
 
 
+class _Header(NamedTuple):
+    """What a row's code is relative to. Owners that report together have one of two ticks."""
+
+    layout: int  # A form, or SHORT_LAYOUT.
+    tick: int
+    other_tick: int
+
+
+def _write_header(writer: BitWriter, layout: int, tick: int, previous: _Header) -> _Header:
+    if writer.write_flag((layout, tick) == previous[:2]):
+        return previous
+    if not writer.write_flag((layout, tick) == (previous.layout, previous.other_tick)):
+        writer.write_bits(layout, LAYOUT_BITS)
+        writer.write_signed(tick - previous.tick, TICK_ORDER)
+    return _Header(layout, tick, previous.other_tick if tick == previous.tick else previous.tick)
+
+
+def _read_header(reader: BitReader, previous: _Header) -> _Header:
+    if reader.read_flag():
+        return previous
+    if reader.read_flag():
+        return _Header(previous.layout, previous.other_tick, previous.tick)
+    layout, tick = reader.read_bits(LAYOUT_BITS), previous.tick + reader.read_signed(TICK_ORDER)
+    return _Header(layout, tick, previous.other_tick if tick == previous.tick else previous.tick)
+
+
 def write_rows(writer: BitWriter, item: Rows, origin: FrameOrigin) -> int:
     """Return how many of the written bits are telemetry."""
     rows, frame_tick = item.rows, origin.time_us // TICK_US
@@ -56,61 +87,76 @@ def write_rows(writer: BitWriter, item: Rows, origin: FrameOrigin) -> int:
     points = [row.position.value for row in rows if row.position] or [(0, 0)]
     widths = [max(max(axis), ~min(axis)).bit_length() + 1 for axis in zip(*points, strict=True)]
     for width in widths:
-        writer.write_signed(width - TYPICAL_COORDINATE_BITS, 2)
-    previous_address, previous_tick, previous_point, telemetry_bits = -1, frame_tick - 2, None, 0
+        writer.write_signed(width - TYPICAL_COORDINATE_BITS, 1)
+    previous_address, previous_point, telemetry_bits = -1, None, 0
+    header = _Header(SHORT_LAYOUT, frame_tick, frame_tick - 1)
     for row in rows:
         address, form, tick, position, telemetry, text_hash, undated_kinds = row
         gap, previous_address = address - previous_address, address
         if origin.is_turn:
             _write_gap(writer, gap, gap_order)
-        is_short = writer.write_flag(
+        is_short = (
             form is Form.FIX
             and position is not None
             and position.stamp == tick * TICK_MS
             and not undated_kinds
         )
-        writer.write_signed(tick - previous_tick, TICK_ORDER)
-        previous_tick = tick
-        if not is_short:
-            if writer.write_flag(form is Form.HEARTBEAT):
-                continue
-            if writer.write_flag(form is Form.FULL):
-                start_bits = writer.size_bits
-                if writer.write_flag(text_hash != 0):
-                    writer.write_bits(text_hash, TEXT_HASH_BITS)
-                writer.write_unsigned(2 * (position is None) + (telemetry is None))
-                if telemetry is not None:
-                    _write_stamp(writer, row, telemetry)
-                    write_value(writer, TELEMETRY, telemetry.value)
-                telemetry_bits += writer.size_bits - start_bits
-            if position is not None:
-                _write_stamp(writer, row, position)
+        header = _write_header(writer, SHORT_LAYOUT if is_short else form, tick, header)
+        start_bits = writer.size_bits
+        if form and not is_short:
+            _write_stamps(writer, row)
+        if form is Form.FULL:
+            if writer.write_flag(text_hash != 0):
+                writer.write_bits(text_hash, TEXT_HASH_BITS)
+            if telemetry is not None:
+                write_value(writer, TELEMETRY, telemetry.value)
+            telemetry_bits += writer.size_bits - start_bits
         if position is not None:
             _write_point(writer, position.value, previous_point, gap, widths)
             previous_point = position.value
     return telemetry_bits
 
 
-def _write_stamp(writer: BitWriter, row: Row, cell: Cell) -> None:
-    tick, subtick_ms = divmod(cell.stamp, TICK_MS)
-    writer.write_signed(row.tick - tick, CELL_TICK_ORDER)
-    is_undated = cell.kind in row.undated_kinds
-    if writer.write_flag(is_undated or subtick_ms > 0):
-        writer.write_flag(is_undated)
+def _write_stamps(writer: BitWriter, row: Row) -> None:
+    """A regular row has each cell of its form, dated, and stamped with a tick up to the row's."""
+    cells = (row.position, row.telemetry)[: row.form]
+    is_regular = not row.undated_kinds and all(
+        cell and cell.stamp % TICK_MS == 0 and cell.stamp <= row.tick * TICK_MS for cell in cells
+    )
+    writer.write_flag(is_regular)
+    for cell in cells:
+        if not is_regular and row.form is Form.FULL:
+            writer.write_flag(cell is not None)
+        if cell is None:
+            continue
+        tick, subtick_ms = divmod(cell.stamp, TICK_MS)
+        if is_regular:
+            writer.write_unsigned(row.tick - tick, CELL_TICK_ORDER)
+            continue
+        writer.write_signed(row.tick - tick, CELL_TICK_ORDER)
+        writer.write_flag(cell.kind in row.undated_kinds)
         if writer.write_flag(subtick_ms > 0):
             writer.write_bits(subtick_ms // SECOND_MS, SUBTICK_BITS)
             writer.write_unsigned(subtick_ms % SECOND_MS)
 
 
-def _read_stamp(reader: BitReader, row_tick: int, kind: int) -> tuple[int, tuple[int, ...]]:
-    """Return the stamp, and the kind if it is undated."""
-    stamp = (row_tick - reader.read_signed(CELL_TICK_ORDER, MAX_STAMP_CODE // TICK_MS)) * TICK_MS
-    if not reader.read_flag():
-        return stamp, ()
-    undated_kinds = (kind,) if reader.read_flag() else ()
-    if reader.read_flag():
-        stamp += reader.read_bits(SUBTICK_BITS) * SECOND_MS + reader.read_unsigned(0, SECOND_MS - 1)
-    return stamp, undated_kinds
+def _read_stamps(
+    reader: BitReader, form: Form, row_tick: int
+) -> tuple[dict[int, int], tuple[int, ...]]:
+    """Return the stamps by kind, and the undated kinds."""
+    stamps: dict[int, int] = {}
+    undated_kinds: tuple[int, ...] = ()
+    is_regular, max_count = reader.read_flag(), MAX_STAMP_CODE // TICK_MS
+    for kind in ROW_KINDS[:form]:
+        if is_regular:
+            stamps[kind] = (row_tick - reader.read_unsigned(CELL_TICK_ORDER, max_count)) * TICK_MS
+        elif form is Form.FIX or reader.read_flag():
+            stamps[kind] = (row_tick - reader.read_signed(CELL_TICK_ORDER, max_count)) * TICK_MS
+            undated_kinds += (kind,) * reader.read_flag()
+            if reader.read_flag():
+                stamps[kind] += reader.read_bits(SUBTICK_BITS) * SECOND_MS
+                stamps[kind] += reader.read_unsigned(0, SECOND_MS - 1)
+    return stamps, undated_kinds
 
 
 def _write_point(
@@ -147,39 +193,35 @@ def read_rows(reader: BitReader, origin: FrameOrigin) -> Rows:
         predecessors = range(origin.sender - PREDECESSOR_COUNT, origin.sender)
         addresses[:0] = [each for each in predecessors if reader.read_flag()]
         row_count = len(addresses)
-    widths = [TYPICAL_COORDINATE_BITS + reader.read_signed(2) for _ in range(2)]
+    widths = [TYPICAL_COORDINATE_BITS + reader.read_signed(1) for _ in range(2)]
     if not 1 <= min(widths) <= max(widths) <= MAX_COORDINATE_BITS:
         raise MalformedFrameError(f"coordinate {widths=} are outside 1 to {MAX_COORDINATE_BITS}")
-    rows, point, tick = [], None, frame_tick - 2
+    rows, point, header = [], None, _Header(SHORT_LAYOUT, frame_tick, frame_tick - 1)
     for index in range(row_count):
         gap = _read_gap(reader, gap_order) if origin.is_turn else addresses[index] - address
         if not 0 <= (address := address + gap) < MAX_NODE_COUNT:
             raise MalformedFrameError(f"{address=} exceeds max_node_count={MAX_NODE_COUNT}")
-        is_short = reader.read_flag()
-        if not 0 <= (tick := tick + reader.read_signed(TICK_ORDER)) <= frame_tick:
+        layout, tick, _ = header = _read_header(reader, header)
+        if not 0 <= tick <= frame_tick:
             raise MalformedFrameError(f"{tick=} is outside 0 to {frame_tick}")
-        if is_short:
+        if layout == SHORT_LAYOUT:
             point = _read_point(reader, point, gap, widths)
             rows.append(
                 Row(address, Form.FIX, tick, Cell(address, POSITION, tick * TICK_MS, point))
             )
             continue
-        if reader.read_flag():
-            rows.append(Row(address, Form.HEARTBEAT, tick))
+        if not (form := FORMS[layout]):
+            rows.append(Row(address, form, tick))
             continue
-        form, text_hash, lacks_position, lacks_telemetry = Form.FIX, 0, 0, 1
-        if reader.read_flag():
-            form, text_hash = Form.FULL, reader.read_bits(TEXT_HASH_BITS * reader.read_flag())
-            lacks_position, lacks_telemetry = divmod(reader.read_unsigned(0, 3), 2)
+        (stamps, undated_kinds), text_hash = _read_stamps(reader, form, tick), 0
         position = telemetry = None
-        undated_kinds: tuple[int, ...] = ()
-        if not lacks_telemetry:
-            stamp, undated_kinds = _read_stamp(reader, tick, TELEMETRY)
-            telemetry = Cell(address, TELEMETRY, stamp, read_value(reader, TELEMETRY))
-        if not lacks_position:
-            stamp, kinds = _read_stamp(reader, tick, POSITION)
-            point, undated_kinds = _read_point(reader, point, gap, widths), kinds + undated_kinds
-            position = Cell(address, POSITION, stamp, point)
+        if form is Form.FULL:
+            text_hash = reader.read_bits(TEXT_HASH_BITS * reader.read_flag())
+        if TELEMETRY in stamps:
+            telemetry = Cell(address, TELEMETRY, stamps[TELEMETRY], read_value(reader, TELEMETRY))
+        if POSITION in stamps:
+            point = _read_point(reader, point, gap, widths)
+            position = Cell(address, POSITION, stamps[POSITION], point)
         rows.append(Row(address, form, tick, position, telemetry, text_hash, undated_kinds))
     return Rows(tuple(rows))
 
