@@ -28,6 +28,8 @@ SILENT_PARENT_LAPS = 3  # A link that loses 20% of the turns is silent for so lo
 INTERFERENCE_DB_PER_CYCLE = 6  # The capture threshold: an unechoed report was that much too weak.
 MAX_INTERFERENCE_DB = 12  # A link that is still good then does not fail for its margin.
 INTERFERENCE_DECAY = 0.98  # In each review. It halves in two leases.
+FULL_POWER_MARGIN_DB = 18
+MAX_BACKOFF_DB = 12
 BOOT_LAPS = 5  # An empty bucket has paid for two short turns and a whole one by then.
 LEASE_LAPS = 12  # Until a recruited radio announces its resignation: one root timeout.
 BACKLOG_LEASE_LAPS = 3  # The same for a radio that relays only for its own backlog.
@@ -69,6 +71,18 @@ class Backbone:
     def get_parent(self) -> Neighbour | None:
         route = self.route
         return None if route is None or route.parent is None else self._neighbours.get(route.parent)
+
+    def compute_backoff_db(self, now_us: int) -> int:
+        """Return by how much to lower a report's power, for the weak radios in the same slot."""
+        margins_db = [
+            self._compute_margin_db(relay)
+            for address, relay in self._neighbours.list_relays(now_us).items()
+            if address in self._grid.initial_colours
+        ]
+        if len(margins_db) <= MAX_SPARSE_COUNT or self.is_relay or self._interference_db > 1:
+            return 0
+        backoff_db = min((max(margins_db) - FULL_POWER_MARGIN_DB) / 2, MAX_BACKOFF_DB)
+        return max(0, min(round(backoff_db), self._context.provisioning.max_tx_power_dbm))
 
     def has_radio_parent(self) -> bool:
         return self.route is not None and self.route.parent not in (None, *self._grid.repeaters)
@@ -216,7 +230,13 @@ class Backbone:
         for neighbour in neighbours.values():
             if neighbour is not self.get_parent():
                 neighbour.failure_count *= 1 - 1 / LEASE_LAPS
-        self.hears_repeater = not neighbours.keys().isdisjoint(grid.repeaters)
+        repeaters = [each for key, each in neighbours.items() if key in grid.initial_colours]
+        self.hears_repeater = bool(repeaters)
+        # Among many, each sends its route seldom. They all have one root, so any route serves.
+        if len(repeaters) >= MAX_SPARSE_COUNT and not context.is_repeater:
+            known = max((each.route for each in repeaters if each.route), default=None)
+            for repeater in repeaters:
+                repeater.route = repeater.route or known
         route = self._find_best_route(neighbours, None, now_us)
         if route is not None and route.parent is not None and self.may_recruit_without_offer():
             # Offers are often lost. A radio that has made none is taken to have the same parent.

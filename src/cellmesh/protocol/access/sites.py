@@ -20,4 +20,7 @@ def assign_colours(sites: tuple[Cell, ...], colour_count: int) -> dict[int, int]
     ordered = sorted(sites, key=lambda site: round((complex(*site.value) * axis.conjugate()).real))
     steps = (step for step in range(1, colour_count) if math.gcd(step, colour_count) == 1)
     step = min(steps, key=lambda each: abs(each / colour_count - GOLDEN_FRACTION))
-    return {site.owner: rank * pow(step, -1, colour_count) % colour_count for rank, site in enumerate(ordered)}
+    return {
+        site.owner: rank * pow(step, -1, colour_count) % colour_count
+        for rank, site in enumerate(ordered)
+    }

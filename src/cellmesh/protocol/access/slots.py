@@ -25,7 +25,7 @@ TURN_COUNT = 3
 MIN_TURN_SIZE_BYTES = 110  # Below this, the preamble and the headers take over a third of a turn.
 MAX_TURN_SIZE_BYTES = 250
 TURN_BASE_SIZE_BYTES = 58  # For everything but rows.
-ROW_SIZE_BYTES = 9  # Of turns, for each owner with a slot in the round.
+ROW_SIZE_BYTES = 11  # Of turns, for each owner with a slot in the round.
 # Turn counts and sizes for a mesh whose cycle is too long for promise 4 only with the usual turns.
 SHORT_TURNS = ((2, 110), (2, 88))
 MAX_FRESH_CYCLE_US = 29_000_000  # Two cycles, for one lost report, then fit into 60 s.

@@ -10,12 +10,12 @@ from cellmesh.protocol.core.clock import MeshClock
 from cellmesh.protocol.core.directory import BodyCodec, Directory
 from cellmesh.protocol.core.recipients import get_name_code, is_direct
 from cellmesh.protocol.core.records import (
-    CHAIN_ID_BITS,
     MAX_LINK_COUNT,
     SECOND_MS,
     Link,
     Message,
     Receipt,
+    get_chain_id,
 )
 from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.effects import MessageAcknowledged, MessageExpired, ReceiptReceived
@@ -62,7 +62,7 @@ class Outbox:
         self._sent: dict[Link, SentMessage] = {
             sent.link: sent for _, sent in context.load_records(SENT_KEY_PREFIX, SentMessage)
         }
-        new_chain = Chain(context.rng.getrandbits(CHAIN_ID_BITS))
+        new_chain = Chain(get_chain_id(context.session_id))
         self._chain: Chain = context.load_record(CHAIN_KEY, new_chain, Chain)
         # By recipient: the number of this boot's last message to it, since the last other link.
         self._last_numbers: dict[int, int] = {}

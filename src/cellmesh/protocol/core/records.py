@@ -148,6 +148,11 @@ def list_last_cells(end: Cell) -> list[Cell | None]:
     return [fields and Cell(end.owner, kind, *fields) for kind, fields in pairs]
 
 
+def get_chain_id(session_id: int) -> int:
+    """Return the id of a chain that starts in that session. It then has a shorter code."""
+    return session_id % (1 << CHAIN_ID_BITS)
+
+
 def is_ring_ahead(later: Message, message: Message) -> bool:
     """Return whether `later` alone proves that a whole ring was sent after `message`."""
     return (

@@ -13,7 +13,7 @@ from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_U
 from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import END, FORK, ROW_KINDS, SITE, Cell, is_newer_cell
-from cellmesh.protocol.core.rows import TICK_US, Row
+from cellmesh.protocol.core.rows import Row
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame, Framer, OutgoingFrame
 from cellmesh.protocol.sync.liveness import Liveness
@@ -254,7 +254,7 @@ class Gossip:
         return self._backbone.hears_repeater and sender not in self.grid.initial_colours
 
     def _receive_liveness_set(self, item: LivenessSet, frame: Frame, now_us: int) -> None:
-        uplink, tick = self.uplink, item.step * LIVENESS_STEP_US // TICK_US
+        uplink = self.uplink
         if not frame.origin.is_turn:  # A radio vouches for owners whose evidence no turn brings.
             rows = uplink.voucher.receive_vouched_set(item)
             if self.relay is not None:
@@ -263,13 +263,8 @@ class Gossip:
         if frame.origin.is_turn:
             if not (is_local := self._is_local_turn(frame.origin.sender)):
                 uplink.voucher.note_set(item)
-            if item.mask >> self._context.address & 1:
-                uplink.reporter.note_evidence(tick, is_local)
-            elif uplink.reporter.count_unheard_cycles(now_us) >= 1:
-                if lag := dict(item.exceptions).get(self._context.address):
-                    uplink.reporter.note_evidence(
-                        tick - lag * LIVENESS_STEP_US // TICK_US, is_local
-                    )
+            uplink.reporter.note_set(item, is_local)
+            if uplink.reporter.count_unheard_cycles(now_us) >= 1:
                 uplink.note_exceptions(item, frame.origin.time_us)
 
     def _receive_reservation(self, address: int, frame: Frame, now_us: int) -> None:
@@ -324,6 +319,7 @@ class Gossip:
         self.uplink.review_evidence(now_us)
         self._backbone.choose_route(now_us)
         self._offers.relay_count = len(self._neighbours.list_relays(now_us))
+        self.uplink.reporter.has_many_relays = self._offers.relay_count > MAX_SPARSE_COUNT
         self._offers.expire_records(now_us)
         self._repair.set_role(self._backbone.is_relay, now_us)
         if not self._backbone.is_relay:
@@ -399,7 +395,9 @@ class Gossip:
         if grid.get_kind(slot) is not SlotKind.REPORT:
             self._has_free_window = body.origin.is_turn and not context.is_repeater
         message_ids = self._fragmenter.list_message_ids(body.items)
-        transmission = self._framer.create_transmission(frame, slot, message_ids)
+        is_shared = activity is Activity.REPORT and Route not in map(type, body.items)
+        backoff_db = self._backbone.compute_backoff_db(now_us) if is_shared else 0
+        transmission = self._framer.create_transmission(frame, slot, message_ids, backoff_db)
         context.effects.transmission = transmission
         lease_end_us = self._clock.stored_us + CLOCK_LEASE_ROUNDS * grid.round_us
         if grid.get_start_us(slot) >= lease_end_us or self._budget.is_record_exact:

@@ -50,7 +50,11 @@ class Framer:
         return OutgoingFrame(has_clock, FrameBody(context.network, origin, size_bytes))
 
     def create_transmission(
-        self, frame: OutgoingFrame, slot: int, message_ids: tuple[MessageId, ...]
+        self,
+        frame: OutgoingFrame,
+        slot: int,
+        message_ids: tuple[MessageId, ...],
+        backoff_db: int = 0,
     ) -> Transmission:
         context, body = self._context, frame.body
         if frame.has_clock:
@@ -61,7 +65,7 @@ class Framer:
         sizes_bytes[Purpose.OVERHEAD] = len(payload) - sum(sizes_bytes.values())
         rows = [row for item in body.items if isinstance(item, Rows) for row in item.rows]
         row_owners = tuple(row.address for row in rows if row.form is not Form.HEARTBEAT)
-        power_dbm = context.provisioning.max_tx_power_dbm
+        power_dbm = context.provisioning.max_tx_power_dbm - backoff_db
         return Transmission(payload, power_dbm, sizes_bytes, message_ids, row_owners)
 
     def open_payload(self, request_us: int, payload: bytes) -> Frame | None:

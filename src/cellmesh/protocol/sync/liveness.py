@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellmesh.protocol.access.slots import get_slot_grid
+from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
@@ -34,7 +35,7 @@ LAG_SIZE_BITS = 3  # Of those. A set in which no exception has a lag omits them.
 HEADER_SIZE_BITS = 28
 SENDER_COUNT = 6  # Of the relays that a node hears, so many send a set in a lap.
 SENDER_AGE_RANGE_STEPS = (5, 9)  # Over these ages of a set with lags, ever fewer relays send it.
-AGED_SET_RELAY_COUNT = 1000
+AGED_SET_RELAY_COUNT = 7
 MAX_PART_COUNT = 16  # Then a reader hears of each owner about once in a step, whatever it costs.
 # Under a duty cycle limit, a relay renews the evidence that it last sent once that has this age,
 RENEWAL_AGE_STEPS = 6
@@ -228,4 +229,6 @@ class Liveness:
         heard_us[self._context.address] = now_us
         is_live = heard_us > now_us - GONE_TIMEOUT_US
         end = int(np.flatnonzero(is_live)[-1]) + 1
+        if self.relay_count >= MAX_SPARSE_COUNT:  # An unheard owner must see that it is omitted.
+            end = max(end, self._grid.owner_count)
         return np.where(is_live, (heard_us + self._clock.offset_us) // LIVENESS_STEP_US, -1)[:end]

@@ -63,7 +63,7 @@ MAX_HEADER_COUNT = 8  # Before an answer.
 REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pushed records.
 MAX_WHOLE_SHARE = 0.45  # Of a turn. A longer record may be sent in fragments.
 IDLE_SUMMARY_COUNT = 4
-PARALLEL_SUMMARY_SCORE = 2.5
+PARALLEL_SUMMARY_SCORE = 16
 OWN_RECORD_COUNT = 8  # So many of this node's unacknowledged records are queued at a time.
 
 
@@ -119,13 +119,13 @@ class Relay:
         """A node that has booted, or returned, may lack anything of its topics."""
         last_session_id, heard_us = self._readers.get(sender, (None, 0))
         self._readers[sender] = (session_id, now_us)
+        if self.queue.has_parallel_paths():  # Distant relays seldom capture a running radio.
+            heard_us = self._state.presence.heard_us[sender]
+            last_session_id = session_id if last_session_id is None else last_session_id
         is_returned = (
             session_id != last_session_id or now_us > heard_us + self._state.presence.catch_up_us
         )
-        # Among many relays, a running radio is seldom captured by the distant ones.
-        if is_returned and (
-            last_session_id not in (None, session_id) or not self.queue.has_parallel_paths()
-        ):
+        if is_returned:
             self.rows.note_returned_reader(now_us)
         if (member := self._state.directory.get_member(sender)) is None:
             return
@@ -271,7 +271,7 @@ class Relay:
             return
         summary_count, min_score = (IDLE_SUMMARY_COUNT, 0.25) if is_idle else (1, 1.0)
         if self.queue.has_parallel_paths() and not is_idle:
-            min_score = PARALLEL_SUMMARY_SCORE
+            min_score = PARALLEL_SUMMARY_SCORE * rng.random()
         repair.summarizer.add_summaries(
             body, self._list_topics(now_us), summary_count, min_score, now_us
         )

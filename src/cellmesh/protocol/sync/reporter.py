@@ -6,8 +6,8 @@ from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import Cell, is_newer_cell
 from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row
-from cellmesh.protocol.sync.liveness import MAX_AGE_STEPS
-from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, PREDECESSOR_COUNT
+from cellmesh.protocol.sync.liveness import MAX_AGE_STEPS, SAFE_AGE_STEPS
+from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, PREDECESSOR_COUNT, LivenessSet
 
 # A full row is twice as long as a fix. Each this much of a cycle adds a cycle between full rows.
 FULL_ROW_CYCLE_US = 35 * SECOND_US
@@ -30,6 +30,8 @@ class Reporter:
         interval_us = HEARTBEAT_CYCLES * grid.cycle_us
         self._heartbeat_tick_count = round(interval_us / TICK_US + 0.5)
         self._echoed_tick = -1
+        self._omitted_tick = -1  # Of the newest liveness set that has omitted this owner.
+        self.has_many_relays = False  # Their turns may have no room for echoes.
         self._propagated_tick = -1  # The same, without the echoes that may not have left this area.
         self._predecessor_reports: dict[int, tuple[Row, int]] = {}
         self._echoed_position: Cell | None = None
@@ -97,6 +99,17 @@ class Reporter:
         if not is_local:
             self._propagated_tick = max(self._propagated_tick, tick)
 
+    def note_set(self, item: LivenessSet, is_local: bool) -> None:
+        """Take a relay's liveness set."""
+        lag = 0 if item.mask >> self._address & 1 else dict(item.exceptions).get(self._address)
+        step_tick_count = LIVENESS_STEP_US // TICK_US
+        if lag or item.mask >> self._address & 1:
+            self.note_evidence((item.step - (lag or 0)) * step_tick_count, is_local)
+        if not item.mask >> self._address & 1 and (
+            lag is not None or self._address >= self._grid.owner_count
+        ):
+            self._omitted_tick = max(self._omitted_tick, item.step * step_tick_count)
+
     def note_report(self, rows: tuple[Row, ...], now_us: int) -> None:
         for row in rows:
             if 0 < self._address - row.address <= PREDECESSOR_COUNT:
@@ -152,7 +165,11 @@ class Reporter:
         return is_idle and (echoed is None or row[3:5] != echoed[3:5])
 
     def _count_unheard_ticks(self, now_us: int) -> int:
-        return self._state.get_row(self._address, Form.HEARTBEAT, now_us).tick - self._echoed_tick
+        """Among many relays, a missing echo may mean overload, so only a set proves a loss."""
+        tick = self._state.get_row(self._address, Form.HEARTBEAT, now_us).tick
+        if self.has_many_relays:
+            tick = min(tick, self._omitted_tick + SAFE_AGE_STEPS * LIVENESS_STEP_US // TICK_US)
+        return max(0, tick - self._echoed_tick)
 
     def _get_echoed_telemetry(self) -> Cell | None:
         return None if self._echoed_full_row is None else self._echoed_full_row.telemetry

@@ -27,6 +27,7 @@ from cellmesh.protocol.core.records import (
     Message,
     Receipt,
     Record,
+    get_chain_id,
 )
 from cellmesh.protocol.core.rows import TICK_MS
 from cellmesh.protocol.provisioning import ADDRESS_BITS, KEY_SIZE_BYTES, Network, NodeKind
@@ -228,7 +229,7 @@ def _write_message(writer: BitWriter, message: Message, context: RecordContext) 
         _write_stamp(writer, message.stamp, previous.stamp)
     else:
         _write_id(writer, message, context)
-        writer.write_bits(message.chain_id, CHAIN_ID_BITS)
+        _write_implied(writer, message.chain_id, get_chain_id(message.session_id), CHAIN_ID_BITS)
         _write_stamp(writer, message.stamp, context.time_ms)
     write_recipient(writer, message.recipient)
     writer.write_unsigned(message.skip_count)
@@ -247,7 +248,8 @@ def _read_message(reader: BitReader, context: RecordContext) -> Message:
         stamp = _read_stamp(reader, previous.stamp)
     else:
         owner, session_id, number = _read_id(reader, context)
-        chain_id, stamp = reader.read_bits(CHAIN_ID_BITS), _read_stamp(reader, context.time_ms)
+        chain_id = _read_implied(reader, get_chain_id(session_id), CHAIN_ID_BITS)
+        stamp = _read_stamp(reader, context.time_ms)
     recipient, skip_count = read_recipient(reader), reader.read_unsigned(0, number - 1)
     links = tuple(
         (

@@ -1,12 +1,23 @@
 """Bit coding of rows and liveness sets, which take most of the air."""
 
-from typing import NamedTuple
-
 from cellmesh.protocol.core.grid import GridPoint
-from cellmesh.protocol.core.records import POSITION, ROW_KINDS, SECOND_MS, TELEMETRY, TEXT_HASH_BITS, Cell
+from cellmesh.protocol.core.records import (
+    POSITION,
+    ROW_KINDS,
+    SECOND_MS,
+    TELEMETRY,
+    TEXT_HASH_BITS,
+    Cell,
+)
 from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT
-from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError, fold_signed
+from cellmesh.protocol.wire.bits import (
+    BitReader,
+    BitWriter,
+    MalformedFrameError,
+    fold_signed,
+    unfold_signed,
+)
 from cellmesh.protocol.wire.frames import (
     LIVENESS_STEP_US,
     PREDECESSOR_COUNT,
@@ -19,18 +30,20 @@ from cellmesh.protocol.wire.record_codec import MAX_STAMP_CODE, read_value, writ
 TYPICAL_COORDINATE_BITS = 10  # 20 km on the default grid.
 MAX_COORDINATE_BITS = 30  # The Earth needs 29 on the finest grid.
 RICE_ORDER_BITS = 3
-FORMS = tuple(Form)
-SHORT_LAYOUT = len(FORMS)  # A fix whose stamp is the start of its row's tick.
-LAYOUT_BITS = 2
-TICK_ORDER = 1  # Of the difference from the previous row's tick.
+# The most frequent first. None is a fix whose stamp is the start of its row's tick.
+LAYOUTS = (None, Form.HEARTBEAT, Form.FULL, Form.FIX)
+AGE_ORDER = 1  # Of the ticks from a row to its frame.
+MAX_HEADER_GAP = 2
 CELL_TICK_ORDER = 2  # Of the difference from the row's tick.
 SUBTICK_BITS = 5  # For the seconds.
 DIFFERENCE_ORDER = 3  # Crew members are about 4 grid cells apart on each axis.
 MAX_NEIGHBOUR_GAP = 12  # Rows whose addresses are farther apart are not of one crew.
 
+Header = tuple[Form | None, int]  # A row's layout, and its age in ticks.
+
 
 def _count_difference_bits(value: int) -> int:
-    return 2 * (fold_signed(value) + (1 << DIFFERENCE_ORDER)).bit_length() - 1 - DIFFERENCE_ORDER
+    return (fold_signed(value) >> DIFFERENCE_ORDER) + 1 + DIFFERENCE_ORDER
 
 
 def _write_gap(writer: BitWriter, gap: int, order: int) -> None:
@@ -48,30 +61,18 @@ def _read_gap(reader: BitReader, order: int) -> int:
     return 2 + reader.read_bits(1) if reader.read_flag() else 4 + reader.read_unsigned(order)
 
 
-class _Header(NamedTuple):
-    """What a row's code is relative to. Owners that report together have one of two ticks."""
+def _write_header(writer: BitWriter, header: Header, previous: Header | None) -> None:
+    """`previous` is that of a row of the same crew, if there may be one."""
+    if previous is None or not writer.write_flag(header == previous):
+        writer.write_unsigned(LAYOUTS.index(header[0]))
+        writer.write_unsigned(header[1], AGE_ORDER)
 
-    layout: int  # A form, or SHORT_LAYOUT.
-    tick: int
-    other_tick: int
 
-
-def _write_header(writer: BitWriter, layout: int, tick: int, previous: _Header) -> _Header:
-    if writer.write_flag((layout, tick) == previous[:2]):
+def _read_header(reader: BitReader, previous: Header | None, frame_tick: int) -> Header:
+    if previous is not None and reader.read_flag():
         return previous
-    if not writer.write_flag((layout, tick) == (previous.layout, previous.other_tick)):
-        writer.write_bits(layout, LAYOUT_BITS)
-        writer.write_signed(tick - previous.tick, TICK_ORDER)
-    return _Header(layout, tick, previous.other_tick if tick == previous.tick else previous.tick)
-
-
-def _read_header(reader: BitReader, previous: _Header) -> _Header:
-    if reader.read_flag():
-        return previous
-    if reader.read_flag():
-        return _Header(previous.layout, previous.other_tick, previous.tick)
-    layout, tick = reader.read_bits(LAYOUT_BITS), previous.tick + reader.read_signed(TICK_ORDER)
-    return _Header(layout, tick, previous.other_tick if tick == previous.tick else previous.tick)
+    layout = LAYOUTS[reader.read_unsigned(0, len(LAYOUTS) - 1)]
+    return layout, reader.read_unsigned(AGE_ORDER, frame_tick)
 
 
 def write_rows(writer: BitWriter, item: Rows, origin: FrameOrigin) -> int:
@@ -89,7 +90,7 @@ def write_rows(writer: BitWriter, item: Rows, origin: FrameOrigin) -> int:
     for width in widths:
         writer.write_signed(width - TYPICAL_COORDINATE_BITS, 1)
     previous_address, previous_point, telemetry_bits = -1, None, 0
-    header = _Header(SHORT_LAYOUT, frame_tick, frame_tick - 1)
+    header: Header | None = None
     for row in rows:
         address, form, tick, position, telemetry, text_hash, undated_kinds = row
         gap, previous_address = address - previous_address, address
@@ -101,7 +102,8 @@ def write_rows(writer: BitWriter, item: Rows, origin: FrameOrigin) -> int:
             and position.stamp == tick * TICK_MS
             and not undated_kinds
         )
-        header = _write_header(writer, SHORT_LAYOUT if is_short else form, tick, header)
+        previous, header = header, (None if is_short else form, frame_tick - tick)
+        _write_header(writer, header, previous if gap <= MAX_HEADER_GAP else None)
         start_bits = writer.size_bits
         if form and not is_short:
             _write_stamps(writer, row)
@@ -166,7 +168,7 @@ def _write_point(
         differences = point[0] - previous[0], point[1] - previous[1]
         if writer.write_flag(sum(map(_count_difference_bits, differences)) < sum(widths)):
             for difference in differences:
-                writer.write_signed(difference, DIFFERENCE_ORDER)
+                writer.write_rice(fold_signed(difference), DIFFERENCE_ORDER)
             return
     for coordinate, width in zip(point, widths, strict=True):
         writer.write_bits(coordinate + (1 << width - 1), width)
@@ -176,7 +178,9 @@ def _read_point(
     reader: BitReader, previous: GridPoint | None, gap: int, widths: list[int]
 ) -> GridPoint:
     if previous is not None and gap <= MAX_NEIGHBOUR_GAP and reader.read_flag():
-        east, north = (value + reader.read_signed(DIFFERENCE_ORDER) for value in previous)
+        east, north = (
+            value + unfold_signed(reader.read_rice(DIFFERENCE_ORDER)) for value in previous
+        )
     else:
         east, north = (reader.read_bits(width) - (1 << width - 1) for width in widths)
     if max(abs(east), abs(north)) >> MAX_COORDINATE_BITS - 1:
@@ -196,21 +200,20 @@ def read_rows(reader: BitReader, origin: FrameOrigin) -> Rows:
     widths = [TYPICAL_COORDINATE_BITS + reader.read_signed(1) for _ in range(2)]
     if not 1 <= min(widths) <= max(widths) <= MAX_COORDINATE_BITS:
         raise MalformedFrameError(f"coordinate {widths=} are outside 1 to {MAX_COORDINATE_BITS}")
-    rows, point, header = [], None, _Header(SHORT_LAYOUT, frame_tick, frame_tick - 1)
+    rows, point, header = [], None, None
     for index in range(row_count):
         gap = _read_gap(reader, gap_order) if origin.is_turn else addresses[index] - address
         if not 0 <= (address := address + gap) < MAX_NODE_COUNT:
             raise MalformedFrameError(f"{address=} exceeds max_node_count={MAX_NODE_COUNT}")
-        layout, tick, _ = header = _read_header(reader, header)
-        if not 0 <= tick <= frame_tick:
-            raise MalformedFrameError(f"{tick=} is outside 0 to {frame_tick}")
-        if layout == SHORT_LAYOUT:
+        header = _read_header(reader, header if gap <= MAX_HEADER_GAP else None, frame_tick)
+        form, tick = header[0], frame_tick - header[1]
+        if form is None:
             point = _read_point(reader, point, gap, widths)
             rows.append(
                 Row(address, Form.FIX, tick, Cell(address, POSITION, tick * TICK_MS, point))
             )
             continue
-        if not (form := FORMS[layout]):
+        if form is Form.HEARTBEAT:
             rows.append(Row(address, form, tick))
             continue
         (stamps, undated_kinds), text_hash = _read_stamps(reader, form, tick), 0
