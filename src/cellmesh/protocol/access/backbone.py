@@ -28,7 +28,7 @@ SILENT_PARENT_LAPS = 3  # A link that loses 20% of the turns is silent for so lo
 INTERFERENCE_DB_PER_CYCLE = 6  # The capture threshold: an unechoed report was that much too weak.
 MAX_INTERFERENCE_DB = 12  # A link that is still good then does not fail for its margin.
 INTERFERENCE_DECAY = 0.98  # In each review. It halves in two leases.
-FULL_POWER_MARGIN_DB = 18
+FULL_POWER_MARGIN_DB = 22
 MAX_BACKOFF_DB = 12
 BOOT_LAPS = 5  # An empty bucket has paid for two short turns and a whole one by then.
 LEASE_LAPS = 12  # Until a recruited radio announces its resignation: one root timeout.
@@ -234,7 +234,8 @@ class Backbone:
         self.hears_repeater = bool(repeaters)
         # Among many, each sends its route seldom. They all have one root, so any route serves.
         if len(repeaters) >= MAX_SPARSE_COUNT and not context.is_repeater:
-            known = max((each.route for each in repeaters if each.route), default=None)
+            routes = (each.route for each in repeaters if each.route)
+            known = min(routes, key=lambda each: (each.root_rank, each.cost), default=None)
             for repeater in repeaters:
                 repeater.route = repeater.route or known
         route = self._find_best_route(neighbours, None, now_us)

@@ -9,7 +9,7 @@ from collections import deque
 
 from cellmesh.protocol.access.neighbours import GOOD_MARGIN_DB, Neighbours
 from cellmesh.protocol.access.sites import assign_colours
-from cellmesh.protocol.access.slots import SlotGrid, SlotKind
+from cellmesh.protocol.access.slots import MIN_COLOUR_COUNT, SlotGrid, SlotKind
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.core.records import SITE, Cell
 from cellmesh.protocol.core.store import RecordStore
@@ -194,6 +194,8 @@ class TurnScheduler:
             colours = self._list_reusable_colours(
                 self._colour, costs, MIN_SITE_PERIOD, MAX_REUSE_COST
             )
+        elif self._lap_count <= SITE_SETTLE_LAPS and len(costs) > MIN_COLOUR_COUNT:
+            colours = {self._colour}  # Many that reuse colours collide, and so never meet.
         else:
             min_period = MIN_REPEATER_PERIOD if self._context.is_repeater else MIN_RADIO_PERIOD
             colours = self._list_reusable_colours(

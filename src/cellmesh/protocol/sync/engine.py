@@ -321,7 +321,11 @@ class Gossip:
         self._offers.relay_count = len(self._neighbours.list_relays(now_us))
         self.uplink.reporter.has_many_relays = self._offers.relay_count > MAX_SPARSE_COUNT
         self._offers.expire_records(now_us)
-        self._repair.set_role(self._backbone.is_relay, now_us)
+        # A radio that was cut off relays until it has a route, but needs no other node's mail.
+        backbone = self._backbone
+        is_leaf = backbone.hears_repeater and not backbone.has_dependent_radio(now_us)
+        is_leaf &= self.uplink.reporter.has_many_relays and not context.is_repeater
+        self._repair.set_role(backbone.is_relay and not is_leaf, now_us)
         if not self._backbone.is_relay:
             self.relay, self._window.are_turns_lost = None, False
         elif self.relay is None:

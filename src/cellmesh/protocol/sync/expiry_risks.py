@@ -17,7 +17,8 @@ from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, Item, LivenessSet, R
 UNIT_RISK_AGE_STEPS = 7  # With older evidence, a reader that is cut off soon reports falsely.
 DOUBLING_STEPS = 1.5
 MAX_AGE_STEPS = 12  # Also stands for no evidence.
-MISS_SHARE = 0.5  # Higher than for a radio in range: the next relays must have the evidence too.
+RELAY_MISS_SHARE = 0.35  # Of the next relays. Heartbeats bring them the evidence.
+READER_MISS_SHARE = 0.55  # Of the weakest readers. Only sets can be repeated often enough for them.
 
 
 def _compute_risks(ages_steps: ArrayLike) -> NDArray[np.float64]:
@@ -25,7 +26,8 @@ def _compute_risks(ages_steps: ArrayLike) -> NDArray[np.float64]:
 
 
 class ExpiryRisks:
-    def __init__(self) -> None:
+    def __init__(self, miss_share: float) -> None:
+        self._miss_share = miss_share
         self._risks = np.full(MAX_NODE_COUNT, _compute_risks(1))  # Timeouts start at a boot.
         self._step = -1  # Of the mesh clock, at which `_risks` hold.
 
@@ -42,7 +44,7 @@ class ExpiryRisks:
                     steps[address] = max(steps[address], tick * TICK_US / LIVENESS_STEP_US)
         addresses = np.flatnonzero(steps > self._step - MAX_AGE_STEPS)
         gains = self._risks[addresses] - _compute_risks(self._step - steps[addresses])
-        self._risks[addresses] -= np.maximum(0, gains) * (1 - MISS_SHARE**exposure)
+        self._risks[addresses] -= np.maximum(0, gains) * (1 - self._miss_share**exposure)
 
     def compute_gains(self, steps: NDArray[np.int64], frame_step: int) -> NDArray[np.float64]:
         """Return the risks that evidence of `steps` would remove. A step of -1 is no evidence."""

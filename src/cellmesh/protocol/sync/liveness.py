@@ -5,6 +5,8 @@ A set without ages omits them, so it can be newer.
 Steps are rounded alike on all relays, so evidence loses nothing more from relay to relay.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -14,9 +16,9 @@ from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
-from cellmesh.protocol.sync.expiry_risks import ExpiryRisks
+from cellmesh.protocol.sync.expiry_risks import READER_MISS_SHARE, RELAY_MISS_SHARE, ExpiryRisks
 from cellmesh.protocol.wire.frame_codec import FrameBody
-from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
+from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, Item, LivenessSet
 
 LIVENESS_SIZE_BITS = 100
 # An older set is shorter, because it has fewer exceptions. One of this age still has a third of the
@@ -36,6 +38,7 @@ HEADER_SIZE_BITS = 28
 SENDER_COUNT = 6  # Of the relays that a node hears, so many send a set in a lap.
 SENDER_AGE_RANGE_STEPS = (5, 9)  # Over these ages of a set with lags, ever fewer relays send it.
 AGED_SET_RELAY_COUNT = 7
+EPOCH_STEPS = 2
 MAX_PART_COUNT = 16  # Then a reader hears of each owner about once in a step, whatever it costs.
 # Under a duty cycle limit, a relay renews the evidence that it last sent once that has this age,
 RENEWAL_AGE_STEPS = 6
@@ -85,7 +88,8 @@ class Liveness:
         self._state = state
         self._grid = get_slot_grid(context.network)
         self.relay_count = 0  # The other relays that this node hears.
-        self.risks = ExpiryRisks()
+        self._relay_risks = ExpiryRisks(RELAY_MISS_SHARE)
+        self._reader_risks = ExpiryRisks(READER_MISS_SHARE)
         self._merged_masks: dict[int, int] = {}  # By step: the owners that sets have dated to it.
         self._sent_steps: NDArray[np.int64] | None = None  # By owner, of the last exact set.
 
@@ -106,6 +110,10 @@ class Liveness:
         for address, lag in item.exceptions:
             if lag and heard_us[address] < (time_us := evidence_us - lag * LIVENESS_STEP_US):
                 self._state.note_alive((address,), time_us, now_us)
+
+    def note_turn(self, items: Sequence[Item], exposure: float, mesh_us: int) -> None:
+        self._relay_risks.note_turn(items, exposure, mesh_us)
+        self._reader_risks.note_turn(items, exposure, mesh_us)
 
     def add_set(self, body: FrameBody, now_us: int, message_bits: int = 0) -> None:
         """Add a set without ages if readers need one, or else the newest with ages that fits.
@@ -188,7 +196,7 @@ class Liveness:
     def compute_gains(self, now_us: int) -> NDArray[np.float64]:
         """Return, by address, the expiry risk that this node's evidence would remove."""
         frame_step = (now_us + self._clock.offset_us) // LIVENESS_STEP_US
-        return self.risks.compute_gains(self._compute_steps(now_us), frame_step)
+        return self._relay_risks.compute_gains(self._compute_steps(now_us), frame_step)
 
     def _add_partial_set(
         self, body: FrameBody, steps: NDArray[np.int64], max_size_bits: int
@@ -197,8 +205,10 @@ class Liveness:
         frame_step = body.origin.time_us // LIVENESS_STEP_US
         best_gain, best_choice = MIN_GAIN_PER_BIT, None
         for step in range(max(0, frame_step - MAX_AGE_STEPS + 1), frame_step):
+            if step % EPOCH_STEPS and self.relay_count >= SENDER_COUNT:
+                continue
             set_steps = np.where(steps < step, -1, step)
-            gains = self.risks.compute_gains(set_steps, frame_step)
+            gains = self._reader_risks.compute_gains(set_steps, frame_step)
             if gains.sum() <= best_gain * HEADER_SIZE_BITS:
                 continue
             size_bits = _estimate_size_bits(set_steps, step)
@@ -220,7 +230,7 @@ class Liveness:
 
     def _add_to_turn(self, body: FrameBody, item: LivenessSet, reserved_bits: int) -> bool:
         if is_added := body.add_item(item, None, reserved_bits):
-            self.risks.note_turn([item], 1, body.origin.time_us)
+            self.note_turn([item], 1, body.origin.time_us)
         return is_added
 
     def _compute_steps(self, now_us: int) -> NDArray[np.int64]:

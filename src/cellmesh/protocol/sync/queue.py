@@ -8,9 +8,9 @@ has had as much exposure as the request demanded.
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
+from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.core.records import Key, Message, Record
 
-AGEING_ROUNDS = 4  # A relay misses most sends of distant relays, so this counts as one exposure.
 PATH_SEND_COUNT = 14
 MIN_PATH_RETRY_COUNT = 2
 FRESH_ROUNDS = 20  # A pushed record that is younger than this goes before the answers.
@@ -39,9 +39,11 @@ class QueuedItem:
 
 
 class GossipQueue:
-    def __init__(self, round_us: int, turn_interval_us: int) -> None:
-        self._round_us = round_us
-        self._retry_timeout_us = max(FRESH_ROUNDS * round_us, 4 * turn_interval_us)
+    def __init__(self, grid: SlotGrid) -> None:
+        self._round_us = grid.round_us
+        # A relay misses most sends of distant relays, so this time counts as one exposure.
+        self._ageing_us = grid.spread_us
+        self._retry_timeout_us = max(FRESH_ROUNDS * grid.round_us, 4 * grid.turn_interval_us)
         self._items: dict[Key, QueuedItem] = {}  # In the order of their last send, or arrival.
         self._retry_count = 0
         self.peers: set[int] = set()
@@ -149,7 +151,7 @@ class GossipQueue:
             if not (
                 item.demand > 0
                 or item.offset
-                or item.deficit > waited_us / (AGEING_ROUNDS * self._round_us)
+                or item.deficit > waited_us / self._ageing_us
                 or (is_awaiting_relay and waited_us < self._retry_timeout_us)
             ):
                 del self._items[key]

@@ -29,6 +29,7 @@ from cellmesh.protocol.sync.liveness import Liveness
 from cellmesh.protocol.sync.queue import FRESH_ROUNDS, GossipQueue, QueuedItem
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
+from cellmesh.protocol.sync.summaries import RECENT_AGE_US
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     ALL_TOPIC,
@@ -43,8 +44,8 @@ from cellmesh.protocol.wire.frames import (
 MIN_RECORD_SIZE_BITS = 24  # A header that follows another of its session.
 READER_TIMEOUT_CYCLES = 8  # A reader whose reports arrive half the time is then rarely forgotten.
 # Exposure limits. They are tuned, not derived: journal/exposure.md has the measurements.
-MESSAGE_EXPOSURE = 3.3
-TRANSIT_EXPOSURE = 2.0  # Of a message of which this relay hears no reader, or one that was delayed.
+MESSAGE_EXPOSURE = 3.0
+TRANSIT_EXPOSURE = 1.7  # Of a message of which this relay hears no reader, or one that was delayed.
 RECEIPT_EXPOSURE = 1.5
 OLD_EXPOSURE = 1.0  # An old record came by repair, so most neighbours have it.
 CELL_EXPOSURE = 2.0
@@ -94,7 +95,7 @@ class Relay:
         self._turn_bits = 8 * grid.sizes_bytes[SlotKind.TURN]
         self._answer_budget_bits = ANSWER_CAPACITY_TURNS * self._turn_bits
         self._unsent_message_count = 0  # Those that the last turn left.
-        self.queue = GossipQueue(grid.round_us, grid.turn_interval_us)
+        self.queue = GossipQueue(grid)
         self.acknowledgements = PendingAcknowledgements(state.store)
         self.grants = WindowGrants(grid)
         self.rows = RowSelector(context, grid, state)
@@ -138,11 +139,11 @@ class Relay:
 
     def note_heard_turn(self, frame: Frame, exposure: float) -> None:
         if self.queue.has_parallel_paths():
-            self._liveness.risks.note_turn(frame.items, exposure, frame.origin.time_us)
+            self._liveness.note_turn(frame.items, exposure, frame.origin.time_us)
 
     def note_sent_turn(self, body: FrameBody, slot: int) -> None:
         row_items = [item for item in body.items if isinstance(item, Rows)]
-        self._liveness.risks.note_turn(row_items, 1, body.origin.time_us)
+        self._liveness.note_turn(row_items, 1, body.origin.time_us)
         contents = [item.content for item in body.items if isinstance(item, Update)]
         keys = [each.key for each in contents if isinstance(each, Record)]
         self._sent_turns.append((self._grid.count_slots(SlotKind.TURN, slot), keys))
@@ -167,7 +168,10 @@ class Relay:
         created_us = now_us if isinstance(record, Receipt) else store.get_created_us(record)
         settled_us = now_us + self._grid.spread_us
         for topic in (topics[0], ALL_TOPIC):
-            self._repair.summarizer.note_change(topic, settled_us)
+            if topic >= 0 and queue.has_parallel_paths() and created_us > now_us - RECENT_AGE_US:
+                self._repair.summarizer.note_recent_record(topic, settled_us)
+            else:
+                self._repair.summarizer.note_change(topic, settled_us)
         limit = self._get_exposure_limit(record, now_us)
         if isinstance(record, Receipt):
             for message in filter(
@@ -272,9 +276,9 @@ class Relay:
         summary_count, min_score = (IDLE_SUMMARY_COUNT, 0.25) if is_idle else (1, 1.0)
         if self.queue.has_parallel_paths() and not is_idle:
             min_score = PARALLEL_SUMMARY_SCORE * rng.random()
-        repair.summarizer.add_summaries(
-            body, self._list_topics(now_us), summary_count, min_score, now_us
-        )
+        topics = self._list_topics(now_us)
+        repair.summarizer.add_recent_summary(body, topics, now_us)
+        repair.summarizer.add_summaries(body, topics, summary_count, min_score, now_us)
         if rng.random() * (1 + self._liveness.relay_count) < (1 if is_idle else 0.25):
             repair.add_sweep(body, min(due_bits, int(body.free_bits * (1 - REQUEST_SHARE))))
         if not are_answers_first:
@@ -365,7 +369,11 @@ class Relay:
             if link not in ring or ring[link].recipient == message.recipient:
                 return
             header = ring[link]._replace(body=None)
-            if not body.add_item(create_update(self._state, header), purpose, reserved_bits):
+            is_present = any(
+                isinstance(each, Update) and each.content[:3] == header.key for each in body.items
+            )
+            update = create_update(self._state, header)
+            if is_present or not body.add_item(update, purpose, reserved_bits):
                 return
             previous = (header.session_id, header.number - 1)
             link = previous if header.skip_count else next(iter(header.links), None)

@@ -133,8 +133,7 @@ class Repair:
         if self.is_relay:
             self.summarizer.note_heard_summary(item, reception.exposure, now_us)
         range_count = len(item.bounds) - 1
-        for index in range(len(item.hashes) // range_count):
-            topic = item.topic + index
+        for index, topic in enumerate(item.topics):
             # A relay finds all its differences in the topic of all records.
             if (
                 topic in ((ALL_TOPIC, *ROW_TOPICS) if self.is_relay else (CELLS_TOPIC, *ROW_TOPICS))
@@ -142,7 +141,7 @@ class Repair:
             ):
                 hashes = item.hashes[index : index + range_count]
                 self._compare_hashes(
-                    Summary(topic, item.bounds, hashes), reception.origin.salt, now_us
+                    Summary((topic,), item.bounds, hashes), reception.origin.salt, now_us
                 )
 
     def receive_filter(self, item: Filter, reception: Reception, now_us: int) -> None:
@@ -249,11 +248,11 @@ class Repair:
         self._add_filter(body, Filter(ALL_TOPIC, start, end, 0, 0), entries, reserved_bits)
 
     def _compare_hashes(self, item: Summary, salt: int, now_us: int) -> None:
-        if self._is_premature(item.topic, now_us):
+        if self._is_premature(topic := item.topics[0], now_us):
             return
         differences = []
         for (end, start), value in zip(pairwise(item.bounds), item.hashes, strict=True):
-            entries = self.index.list_entries(item.topic, start, end)
+            entries = self.index.list_entries(topic, start, end)
             if compute_range_hash(digest := compute_digest(entries), salt) == value:
                 continue
             # The uplink already sends this node's own records.
@@ -263,7 +262,7 @@ class Repair:
             if not pending or compute_range_hash(digest ^ compute_digest(pending), salt) != value:
                 differences.append(Difference(start, end, digest))
         if differences or not self.is_relay:  # A relay may still differ from a third one.
-            self._set_differences(item.topic, item.bounds[-1], item.bounds[0], differences, now_us)
+            self._set_differences(topic, item.bounds[-1], item.bounds[0], differences, now_us)
 
     def _is_premature(self, topic: int, now_us: int) -> bool:
         """Return whether differences in `topic` would recur, or would only be apparent.

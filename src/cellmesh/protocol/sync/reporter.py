@@ -11,7 +11,7 @@ from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, PREDECESSOR_COUNT, L
 
 # A full row is twice as long as a fix. Each this much of a cycle adds a cycle between full rows.
 FULL_ROW_CYCLE_US = 35 * SECOND_US
-MAX_FULL_ROW_CYCLE_COUNT = 4
+MAX_FULL_ROW_CYCLE_COUNT = 5
 HEARTBEAT_CYCLES = 0.6  # Under the shortest time between two of an owner's slots, after rounding.
 MAX_UNECHOED_COUNT = 3  # At a capture rate of 80%, under 1% of the owners lose so many by chance.
 FULL_ROW_GROUP_SIZE = 16  # So many successive owners share the cycle of their full rows.

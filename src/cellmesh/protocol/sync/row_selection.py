@@ -22,14 +22,15 @@ from cellmesh.protocol.sync.reporter import MAX_FULL_ROW_CYCLE_COUNT
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Rows
 
-MIN_ROW_SIZE_BITS = 7  # Few frames average less; it bounds the rows that are considered.
+MIN_ROW_SIZE_BITS = 6  # Few frames average less; it bounds the rows that are considered.
 MISS_SHARE = 0.2  # Of a relay's readers, in one of its turns.
 # A new fix adds a lag of 1. journal/exposure.md has the measurements behind the other weights.
 OVERDUE_LAG = 0.7
 HEARTBEAT_WEIGHT = 0.35  # For each fifth of the timeout by which the evidence advances.
 HEARTBEAT_DOUBLING_US = 135 * SECOND_US  # So unsent evidence outranks a fix after three cycles.
-EXPIRY_RISK_WEIGHT = OVERDUE_LAG  # So an owner is overdue from a risk of 1.
-TELEMETRY_WEIGHT = 0.07  # For each cycle since the previous change, up to the longest interval.
+MIN_RISK_GAIN = 0.7
+EXPIRY_RISK_WEIGHT = 12  # So an owner is overdue from a risk of 1.
+TELEMETRY_WEIGHT = 0.1  # For each cycle since the previous change, up to the longest interval.
 UNCHANGED_WEIGHT = 0.03  # Of a full row that only lets restarted readers vouch for their copies.
 STILL_WEIGHT = 0.1  # The same for an unchanged position.
 RETURN_WEIGHT = 0.2
@@ -148,7 +149,9 @@ class RowSelector:
     def set_evidence_gains(self, gains: NDArray[np.float64]) -> None:
         """Prefer the few owners that are about to expire. Sets leave them out, or lack the room."""
         self._min_heartbeat_lags[:] = 0
-        self._min_heartbeat_lags[: len(gains)] = EXPIRY_RISK_WEIGHT * gains * (gains > 1)
+        self._min_heartbeat_lags[: len(gains)] = (
+            EXPIRY_RISK_WEIGHT * gains * (gains > MIN_RISK_GAIN)
+        )
 
     def count_overdue_owners(self) -> int:
         """Return of how many owners two reports or more have not been passed on."""

@@ -5,7 +5,7 @@ reader that missed a push learns of it early. Recipients' topics are many and mo
 they also recur in blocks, with one hash each.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import chain, count, pairwise, repeat
 
 from cellmesh.protocol.access.slots import SlotGrid
@@ -27,6 +27,7 @@ RANGE_SIZE = 6  # A filter of so many records fits into a report.
 RANGE_SIZE_BITS = 15  # A bound and a hash.
 RANGE_GROWTH = 4  # Of each older range of a summary: a reader seldom lacks an old record.
 MAX_CHANGE_AGE_US = GONE_TIMEOUT_US // 6
+RECENT_AGE_US = 120 * SECOND_US
 BLOCK_SIZE = 16
 
 Subject = tuple[int, int]  # Of a summary: the first topic, and the number of topics.
@@ -49,10 +50,16 @@ class Summarizer:
         self._index = index
         self._changed_us: dict[Subject, int] = {}  # It may be in the future.
         self._summarized_us: dict[Subject, int] = {}
+        self._recent_topics_us: dict[int, tuple[int, int]] = {}  # When each settles, and is due.
         self._split_ranges: dict[tuple[int, int, int], None] = {}  # (topic, start, end), FIFO.
 
     def note_change(self, topic: int, changed_us: int) -> None:
         self._changed_us[topic, 1] = changed_us
+
+    def note_recent_record(self, topic: int, settled_us: int) -> None:
+        """Take a new record of a recipient's topic, which its readers may miss."""
+        due_us = self._recent_topics_us.get(topic, (0, settled_us))[1]
+        self._recent_topics_us[topic] = (settled_us, min(due_us, settled_us))
 
     def note_need(self, topic: int, is_certain: bool, now_us: int) -> None:
         """Take a sign that a reader lacks some of `topic`."""
@@ -61,8 +68,12 @@ class Summarizer:
 
     def note_heard_summary(self, item: Summary, exposure: float, now_us: int) -> None:
         if self._rng.random() < exposure:
-            self._summarized_us[item.topic, len(item.hashes) // (len(item.bounds) - 1)] = now_us
-            self._split_ranges.pop((item.topic, item.bounds[-1], item.bounds[0]), None)
+            topic = item.topics[0]
+            self._split_ranges.pop((topic, item.bounds[-1], item.bounds[0]), None)
+            if len(item.bounds) == 2 and item.bounds[-1]:
+                self._postpone_topics(item.topics, now_us)
+            else:
+                self._summarized_us[topic, len(item.topics)] = now_us
 
     def request_split(self, topic: int, start: int, end: int) -> None:
         self._split_ranges[topic, start, end] = None
@@ -81,6 +92,18 @@ class Summarizer:
                     body, range(topic, topic + 1), list(dict.fromkeys([*bounds, start]))
                 ):
                     del self._split_ranges[topic, start, end]
+
+    def add_recent_summary(self, body: FrameBody, topics: list[int], now_us: int) -> None:
+        """Add one hash of the newest records for each of `topics` that has some and is due."""
+        recent_us = self._recent_topics_us
+        for topic in [each for each in recent_us if now_us > recent_us[each][0] + RECENT_AGE_US]:
+            del recent_us[topic]
+        due = sorted(each for each in recent_us.keys() & topics if recent_us[each][1] <= now_us)
+        if due := due[:BLOCK_SIZE]:
+            end = find_settled_bound(due[0], body, self._grid)
+            start = end - (RECENT_AGE_US // SECOND_US << SUBSECOND_KEY_BITS)
+            if self._add_summary(body, due, [end, choose_bound(2 * start - end, start)]):
+                self._postpone_topics(due, now_us)
 
     def add_summaries(
         self, body: FrameBody, topics: list[int], max_count: int, min_score: float, now_us: int
@@ -110,6 +133,13 @@ class Summarizer:
             if self._add_summary(body, range(topic, topic + topic_count), bounds):
                 self._summarized_us[subject] = now_us
 
+    def _postpone_topics(self, topics: Iterable[int], now_us: int) -> None:
+        for topic in self._recent_topics_us.keys() & topics:
+            settled_us = self._recent_topics_us[topic][0]
+            interval_us = max(self._grid.spread_us // 2, (now_us - settled_us) // 2)
+            if now_us >= settled_us:
+                self._recent_topics_us[topic] = (settled_us, now_us + interval_us)
+
     def _get_block(self, topic: int) -> Subject:
         channel_count = len(list_roster_channels(self._context.network))
         end = (
@@ -138,7 +168,7 @@ class Summarizer:
             entries, 0, end, chain([size], (size * RANGE_GROWTH**n for n in count()))
         )
 
-    def _add_summary(self, body: FrameBody, topics: range, bounds: list[int]) -> bool:
+    def _add_summary(self, body: FrameBody, topics: Sequence[int], bounds: list[int]) -> bool:
         hashes = tuple(
             compute_range_hash(
                 compute_digest(self._index.list_entries(topic, start, end)), body.origin.salt
@@ -146,4 +176,4 @@ class Summarizer:
             for topic in topics
             for end, start in pairwise(bounds)
         )
-        return body.add_item(Summary(topics[0], tuple(bounds), hashes))
+        return body.add_item(Summary(tuple(topics), tuple(bounds), hashes))

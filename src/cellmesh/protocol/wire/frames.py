@@ -59,10 +59,10 @@ class Congestion:
 class Summary(NamedTuple):
     """A salted hash of the sender's records in each of some adjacent ranges of a topic's keys.
 
-    If there are more hashes than ranges, the others are those of the following topics.
+    With one range, it can have a hash for each of several recipients' topics.
     """
 
-    topic: int
+    topics: tuple[int, ...]  # Ascending.
     bounds: tuple[int, ...]  # Descending. A range includes its lower bound.
     hashes: tuple[int, ...]
 

@@ -77,7 +77,11 @@ def write_summary(writer: BitWriter, item: Summary, origin: FrameOrigin) -> None
     writer.write_unsigned(len(item.bounds) - 2)
     if len(item.bounds) == 2:
         writer.write_unsigned(len(item.hashes) - 1)
-    _write_range(writer, item.topic, item.bounds, origin)
+    _write_range(writer, item.topics[0], item.bounds, origin)
+    is_block = item.topics[-1] - item.topics[0] < len(item.topics)
+    if len(item.topics) > 1 and not writer.write_flag(is_block):
+        for topic in item.topics[1:]:
+            write_recipient(writer, topic)
     for value in item.hashes:
         writer.write_bits(value, SUMMARY_HASH_BITS)
 
@@ -88,8 +92,11 @@ def read_summary(reader: BitReader, origin: FrameOrigin) -> Summary:
     topic, bounds = _read_range(reader, count + 1, origin)
     if topic < 0 and hash_count > count:
         raise MalformedFrameError(f"{topic=} is followed by no other")
+    topics = tuple(range(topic, topic + hash_count // count))
+    if len(topics) > 1 and not reader.read_flag():
+        topics = (topic, *(read_recipient(reader) for _ in topics[1:]))
     hashes = tuple(reader.read_bits(SUMMARY_HASH_BITS) for _ in range(hash_count))
-    return Summary(topic, bounds, hashes)
+    return Summary(topics, bounds, hashes)
 
 
 def write_filter(writer: BitWriter, item: Filter, origin: FrameOrigin) -> None:
