@@ -1,3 +1,5 @@
+import json
+
 import pytest
 from click.testing import CliRunner
 
@@ -31,8 +33,13 @@ def test_unknown_flag_is_refused(text, expected, create_directory):
         load_scenario(create_directory({"messages.csv": f"{HEADER}5,anna,#all,help,{text}"}))
 
 
-def test_run_says_that_flags_have_no_effect(create_directory, tmp_path, caplog):
-    source = create_directory({"messages.csv": f"{HEADER}70,anna,#all,help,urgent"})
-    arguments = ["--in-process", "--duration", "100", "--output", str(tmp_path)]
-    assert CliRunner().invoke(main, ["run", str(source), *arguments]).exit_code == 0
-    assert caplog.text.count("have no effect on the protocol yet") == 1
+def test_run_measures_flagged_messages(create_directory, tmp_path):
+    rows = "170,anna,#all,help,urgent\n450,anna,#all,help,urgent\n460,anna,#all,leave,confirm"
+    source = create_directory({"messages.csv": HEADER + rows})
+    arguments = ["--in-process", "--duration", "600", "--output", str(tmp_path)]
+    result = CliRunner().invoke(main, ["run", str(source), *arguments])
+    assert result.exit_code == 0
+    summary = json.loads((tmp_path / "summary.json").read_text())
+    for name in ("urgent", "confirmation"):
+        assert 0 < summary[f"{name}_delay_s"]["max"] < 120
+        assert f"  {name}  " in result.output

@@ -9,7 +9,6 @@ from cellmesh.live.cell_mirror import CellMirror
 from cellmesh.live.node_store import NodeStore
 from cellmesh.protocol.core.node_state import RECORD_FORMAT_VERSION
 from cellmesh.protocol.core.records import (
-    CLIENT_KINDS,
     MEMBER,
     POSITION,
     ROW_KINDS,
@@ -51,7 +50,7 @@ def boot_from_write(version, kind, stamp, value, history_id=77):
     return Core("ana", {"format": version, f"write/{kind}": write})
 
 
-@pytest.mark.parametrize("kind", CLIENT_KINDS)
+@pytest.mark.parametrize("kind", VALUES)
 def test_stamps_keep_the_order_of_the_writes_across_formats(kind):
     value = VALUES[kind]
     versions = [(1, 0), (1, 1), (1, 2 * TICK), (1, 2880 * TICK), (2, 0), (150, 7 * TICK)]

@@ -10,8 +10,16 @@ from cellmesh.protocol.core.records import POSITION, ROW_KINDS, TELEMETRY, Cell,
 from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, build_row
 from cellmesh.protocol.provisioning import KEY_SIZE_BYTES, MAX_NODE_COUNT, NodeKind
 from cellmesh.protocol.text import compress_text
-from cellmesh.protocol.values import MAX_TEMPERATURE_C, MIN_TEMPERATURE_C, RING_SIZE, pack_telemetry
+from cellmesh.protocol.values import (
+    MAX_TEMPERATURE_C,
+    MIN_TEMPERATURE_C,
+    RING_SIZE,
+    MessageId,
+    pack_emergency,
+    pack_telemetry,
+)
 from cellmesh.protocol.wire import frames, repair_codec
+from cellmesh.protocol.wire.confirmation_codec import NEIGHBOUR_COUNT
 from cellmesh.protocol.wire.frame_codec import MAX_RECORD_SIZE_BYTES, FrameBody
 
 RECORD_TYPES = get_args(records.Record)
@@ -114,6 +122,8 @@ class ItemGenerator:
                 return pack_telemetry(self._draw_integer(100), temperature_c)
             case records.IDENTITY | records.STATUS:
                 return self._draw_text()
+            case records.EMERGENCY:
+                return pack_emergency(rng.choice((None, self._draw_text())))
             case records.END:
                 cells = (self._draw_optional_cell(0, each) for each in ROW_KINDS)
                 return *(cell and cell[2:] for cell in cells), self._draw_text_hash()
@@ -155,6 +165,7 @@ class ItemGenerator:
         links = self._draw_tuple(
             lambda: (self._draw_session()[1], 1 + self._draw_integer()), 0, records.MAX_LINK_COUNT
         )
+        is_urgent = rng.random() < 0.3
         bodies = (None, rng.randbytes(self._draw_integer(205)), compress_text(self._draw_text()))
         return Message(
             owner,
@@ -166,6 +177,9 @@ class ItemGenerator:
             self._draw_integer(number - 1),
             tuple(link for link in links if link[0] != session_id or link[1] < number),
             rng.choice(bodies),
+            is_urgent,
+            rng.random() < 0.3,
+            rng.choice((None, self._draw_value(POSITION))) if is_urgent else None,
         )
 
     def _draw_receipt(self):
@@ -190,6 +204,16 @@ class ItemGenerator:
 
     def _draw_acknowledgement(self):
         return frames.Acknowledgement(self._draw_fingerprint(), self._draw_integer())
+
+    def _draw_confirmations(self):
+        rng, origin = self._rng, self._origin
+        message_id = MessageId(*self._draw_session(), 1 + self._draw_integer())
+        if (is_request := rng.random() < 0.3) or origin.is_turn:
+            mask = (1 + self._draw_integer()) << self._draw_integer(MAX_NODE_COUNT - 30)
+        else:
+            bits = 1 << NEIGHBOUR_COUNT | rng.getrandbits(NEIGHBOUR_COUNT)
+            mask = bits << origin.sender >> NEIGHBOUR_COUNT
+        return frames.Confirmations(message_id, mask, is_request)
 
     def _draw_range(self, max_count):
         """Return a topic, and at least two descending bounds."""

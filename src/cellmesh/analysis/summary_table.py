@@ -52,6 +52,11 @@ def _list_rows(summary: Figures) -> list[tuple[str, str]]:
         ("  channel, complete", _format_percentiles(completions["channel"], *delay_names)),
         ("  catch-up", _format_percentiles(summary["catch_up_delay_s"], *delay_names)),
         ("  acknowledgement", _format_percentiles(summary["ack_delay_s"], "p50", "p99")),
+        *(
+            (f"  {name}", _format_percentiles(figures, *names))
+            for name, names in (("urgent", ("p50", "max")), ("confirmation", ("p50", "p95", "max")))
+            if (figures := summary[f"{name}_delay_s"])["sample_count"]
+        ),
         (
             "Messages",
             f"sent {summary['sent_message_count']}  refused {summary['refused_message_count']}  "

@@ -26,6 +26,7 @@ class ViolationKind(StrEnum):
     ACKNOWLEDGED_WRITE_LOST = "acknowledged_write_lost"
     UNACKNOWLEDGED_MESSAGE_EVICTED = "unacknowledged_message_evicted"
     RECEIPT_WITHOUT_DELIVERY = "receipt_without_delivery"
+    CONFIRMATION_WITHOUT_DELIVERY = "confirmation_without_delivery"
     MESSAGE_EXPIRED_EARLY = "message_expired_early"
     # Inboxes.
     MESSAGE_NOT_SENT = "message_not_sent"

@@ -13,7 +13,7 @@ from cellmesh.cli import client_text
 from cellmesh.cli.live_options import data_directory_option, json_option, node_option, print_json
 from cellmesh.cli.terminal import escape_text, format_table
 from cellmesh.client import MeshClient, NodeClient, UnavailableError
-from cellmesh.client.model import MIN_UNIQUE_CURSOR, CellWrite, Change, Topic
+from cellmesh.client.model import MIN_UNIQUE_CURSOR, CellWrite, Change, SentMessage, Topic
 from cellmesh.errors import InputError
 
 FAILED_WAIT_EXIT_STATUS = 1
@@ -55,6 +55,11 @@ def print_change(change: Change, as_json: bool) -> None:
         print_json(change)
     else:
         click.echo(client_text.format_change(change))
+
+
+def print_missing_recipients(client: NodeClient, message: SentMessage) -> None:
+    if message.confirmation and message.confirmation.missing:
+        click.echo(client_text.format_missing(message.confirmation.missing, client.list_nodes()))
 
 
 def exit_unconfirmed(reason: str) -> NoReturn:
@@ -142,8 +147,10 @@ def nodes_command(data_directory: Path, node_name: str | None, as_json: bool) ->
     "--wait",
     "expected_state",
     type=click.Choice(["acknowledged", "delivered"]),
-    help="Wait until another node holds the message, or until its recipient has it.",
+    help="Wait until another node holds the message, or until every recipient has it.",
 )
+@click.option("--urgent", is_flag=True, help="Send it before all other traffic, with the position.")
+@click.option("--confirm", is_flag=True, help="Learn which recipients have it.")
 @timeout_option
 @json_option
 def send_command(
@@ -152,19 +159,23 @@ def send_command(
     data_directory: Path,
     node_name: str,
     expected_state: Literal["acknowledged", "delivered"] | None,
+    urgent: bool,
+    confirm: bool,
     timeout_s: float,
     as_json: bool,
 ) -> None:
     """Send TEXT to a node or to a '#channel'."""
-    if expected_state == "delivered" and recipient.startswith("#"):
-        raise InputError("--wait delivered applies to direct messages only; nothing was sent")
+    if expected_state == "delivered" and recipient.startswith("#") and not confirm:
+        raise InputError("--wait delivered needs a direct message or --confirm; nothing was sent")
     with open_writer(data_directory, node_name, "inbox --sent") as client:
-        message = client.send_message(recipient, text)
+        message = client.send_message(recipient, text, urgent=urgent, confirm=confirm)
         try:
             if expected_state:
                 message = client.wait_for_message(message.message_id, expected_state, timeout_s)
         finally:
             print_change(message, as_json)
+        if expected_state == "delivered" and not as_json:
+            print_missing_recipients(client, message)
     if expected_state and message.state not in (expected_state, "delivered"):
         if message.is_expired:
             exit_unconfirmed("the message left the node's ring without a receipt")
@@ -248,12 +259,45 @@ def set_command(
             client.release_cell("position" if cell == "position" else "telemetry")
             click.echo("null" if as_json else f"{cell} follows the scenario again")
             return
-        write = write_cell(client, cell, values)
-        try:
-            if waits:
-                write = client.wait_for_cell(write, timeout_s)
-        finally:
-            print_change(write, as_json)
+        report_write(client, write_cell(client, cell, values), waits, timeout_s, as_json)
+
+
+@click.command("sos")
+@click.argument("text", required=False)
+@data_directory_option
+@node_option
+@click.option("--clear", "clears", is_flag=True, help="End this node's emergency.")
+@click.option("--wait", "waits", is_flag=True, help="Wait until another node holds the value.")
+@timeout_option
+@json_option
+def sos_command(
+    text: str | None,
+    data_directory: Path,
+    node_name: str,
+    clears: bool,
+    waits: bool,
+    timeout_s: float,
+    as_json: bool,
+) -> None:
+    """Raise an emergency, with an optional TEXT.
+
+    Every node shows it until this one clears it, even if this one dies.
+    """
+    if clears and text is not None:
+        raise InputError("--clear takes no TEXT; nothing was written")
+    with open_writer(data_directory, node_name, "nodes") as client:
+        write = client.clear_emergency() if clears else client.set_emergency(text or "")
+        report_write(client, write, waits, timeout_s, as_json)
+
+
+def report_write(
+    client: NodeClient, write: CellWrite, waits: bool, timeout_s: float, as_json: bool
+) -> None:
+    try:
+        if waits:
+            write = client.wait_for_cell(write, timeout_s)
+    finally:
+        print_change(write, as_json)
     if waits and write.state == "pending":
         exit_with_timeout("acknowledged", timeout_s)
     if waits and write.state != "acknowledged":

@@ -2,6 +2,7 @@
 
 import math
 import time
+from collections.abc import Sequence
 
 from cellmesh.cli.terminal import escape_text, format_table
 from cellmesh.client.model import (
@@ -60,7 +61,29 @@ def _format_status(node: NodeView) -> str:
         cells.position.value if cells.position and cells.position != node.position else None,
     ):
         texts.append(f"(unverified: {unverified_text})")
+    emergency = node.emergency or (node.last_known or LateCells()).emergency
+    if emergency and emergency.value.active:
+        label = "EMERGENCY" if node.emergency else "EMERGENCY, last known"
+        texts.insert(
+            0, f"[{label}: {emergency.value.text}]" if emergency.value.text else f"[{label}]"
+        )
     return " ".join(texts)
+
+
+def format_missing(names: Sequence[str], nodes: Sequence[NodeView]) -> str:
+    """Return a table of the recipients that have not confirmed."""
+    nodes_by_name = {node.name: node for node in nodes}
+    rows = [("MISSING", "STATE", "HEARD", "LAST POSITION")]
+    for name in names:
+        if (node := nodes_by_name.get(name)) is None:
+            rows.append((escape_text(name), "unknown", "-", "-"))
+            continue
+        position = node.position or (node.last_known or LateCells()).position
+        state, age = node.state.replace("_", " "), format_age(node.last_heard_s)
+        rows.append(
+            (escape_text(name), state, age, format_position(position.value) if position else "-")
+        )
+    return format_table(rows)
 
 
 def format_processes(status: MeshStatus) -> str:
@@ -81,7 +104,7 @@ def format_change(change: Change) -> str:
             line = (
                 f"{change.cursor}  {_format_timestamp(change.received_at)}  "
                 f"[{_format_send_time(change)}]  "
-                f"{change.sender} -> {change.recipient}: {change.text}"
+                f"{_format_urgency(change)}{change.sender} -> {change.recipient}: {change.text}"
             )
         case InboxGap(is_reset=True):
             line = (
@@ -95,12 +118,21 @@ def format_change(change: Change) -> str:
             )
         case SentMessage():
             state = f"{change.state}, EXPIRED" if change.is_expired else change.state
+            if counts := change.confirmation:
+                state += f", confirmed by {counts.confirmed_count} of {counts.recipient_count}"
+            state += ", URGENT" * change.urgent
             line = f"{change.message_id}  {state}  -> {change.recipient}: {change.text}"
         case CellWrite(cell, value, _, state):
             if isinstance(value, dict):
                 value = " ".join(f"{key}={number}" for key, number in value.items())
             line = f"{cell}  {state}  {value}"
     return escape_text(line)
+
+
+def _format_urgency(message: InboxMessage) -> str:
+    if message.position:
+        return f"[URGENT, from {format_position(message.position)}]  "
+    return "[URGENT]  " * message.urgent
 
 
 def _format_send_time(message: InboxMessage) -> str:

@@ -32,6 +32,7 @@ COMMAND_MODULES = {
     "send": "client",
     "inbox": "client",
     "set": "client",
+    "sos": "client",
     "watch": "client",
     "stop": "drills",
     "kill": "drills",

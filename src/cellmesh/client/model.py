@@ -16,7 +16,7 @@ MIN_UNIQUE_CURSOR = 2**40
 
 T = TypeVar("T")
 
-CellName = Literal["display_name", "position", "telemetry", "status"]
+CellName = Literal["display_name", "position", "telemetry", "status", "emergency"]
 CellState = Literal["pending", "acknowledged", "superseded", "unknown"]
 MessageState = Literal["pending", "acknowledged", "delivered"]
 Topic = Literal["nodes", "inbox", "writes"]
@@ -38,6 +38,11 @@ class Telemetry(Struct, frozen=True):
     temperature_c: int
 
 
+class Emergency(Struct, frozen=True):
+    active: bool
+    text: str  # Empty once it is cleared.
+
+
 class Cell(Struct, Generic[T], frozen=True):
     value: T
     version: Version
@@ -51,6 +56,7 @@ class LateCells(Struct, frozen=True):
     position: Cell[Position] | None = None
     telemetry: Cell[Telemetry] | None = None
     status: Cell[str] | None = None
+    emergency: Cell[Emergency] | None = None
 
 
 class NodeView(Struct, frozen=True, tag="node", omit_defaults=True):
@@ -72,6 +78,7 @@ class NodeView(Struct, frozen=True, tag="node", omit_defaults=True):
     has_shut_down: bool = False  # The owner is gone by a clean shutdown, not by silence.
     is_last_write_missing: bool = False  # Its shutdown notice names a write that has not arrived.
     is_reader_isolated: bool = False  # The node hears nobody, so its gone report says little.
+    emergency: Cell[Emergency] | None = None
 
     def apply_late_cells(self) -> "NodeView":
         """Return the view with `late_cells`, if any, as its cells."""
@@ -111,9 +118,17 @@ class CellWrite(Struct, frozen=True, tag="cell_write"):
     """A version of one of the connected node's cells. `value` is what was stored."""
 
     cell: CellName
-    value: str | dict[str, int | float]
+    value: str | dict[str, int | float | bool | str]
     version: Version
     state: CellState
+
+
+class Confirmation(Struct, frozen=True):
+    """How many of a message's recipients are known to have it in their inboxes."""
+
+    confirmed_count: int
+    recipient_count: int
+    missing: tuple[str, ...]  # The names of the others.
 
 
 class SentMessage(Struct, frozen=True, tag="sent_message"):
@@ -122,8 +137,10 @@ class SentMessage(Struct, frozen=True, tag="sent_message"):
     recipient: str
     text: str
     state: MessageState
-    is_expired: bool = False  # A direct message that left this node's ring without a receipt.
+    is_expired: bool = False  # It left this node's ring without a receipt or a confirmation.
     idempotency_key: str | None = None
+    urgent: bool = False
+    confirmation: Confirmation | None = None  # Of a message that was sent with `confirm`.
 
 
 class InboxMessage(Struct, frozen=True, tag="message"):
@@ -139,6 +156,9 @@ class InboxMessage(Struct, frozen=True, tag="message"):
     is_late: bool = False  # It follows its own gap notice, or a later message of its sender.
     is_order_unknown: bool = False  # Its sender lost a disk, so it may be late or the newest.
     ordinal: int = 0  # Counts this disk's entries from 1, without gaps.
+    urgent: bool = False
+    confirm: bool = False  # The node confirms it by itself.
+    position: Position | None = None  # Of an urgent message's sender, at the send.
 
 
 class InboxGap(Struct, frozen=True, tag="gap"):

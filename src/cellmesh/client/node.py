@@ -108,6 +108,13 @@ class NodeClient(_ConnectionOwner):
     def set_display_name(self, text: str) -> CellWrite:
         return self._send_request(requests.SetDisplayName(text), CellWrite)
 
+    def set_emergency(self, text: str = "") -> CellWrite:
+        """Raise an emergency. It stays, across restarts, until this node clears it."""
+        return self._send_request(requests.SetEmergency(text), CellWrite)
+
+    def clear_emergency(self) -> CellWrite:
+        return self._send_request(requests.ClearEmergency(), CellWrite)
+
     def release_cell(self, cell: Literal["position", "telemetry"]) -> None:
         """Resume the periodic writes of `cell`."""
         self._connection.send_request(requests.ReleaseCell(cell), None)
@@ -125,13 +132,21 @@ class NodeClient(_ConnectionOwner):
         )
 
     def send_message(
-        self, recipient: str, text: str, idempotency_key: str | None = None
+        self,
+        recipient: str,
+        text: str,
+        idempotency_key: str | None = None,
+        *,
+        urgent: bool = False,
+        confirm: bool = False,
     ) -> SentMessage:
         """`recipient` is "#channel" or a node's provisioned name.
 
         If one of `list_sent_messages` has `idempotency_key`, return it and send nothing.
+        An `urgent` message goes first and carries the node's position; their rate is bounded.
+        With `confirm`, the result's `confirmation` follows which recipients have the message.
         """
-        request = requests.SendMessage(recipient, text, idempotency_key)
+        request = requests.SendMessage(recipient, text, idempotency_key, urgent, confirm)
         return self._send_request(request, SentMessage)
 
     def get_sent_message(self, message_id: str) -> SentMessage:
@@ -149,7 +164,7 @@ class NodeClient(_ConnectionOwner):
     ) -> SentMessage:
         """Return the message once it reaches `state` or expires, or as it is at the timeout.
 
-        Only a direct message becomes delivered, or expires.
+        Only a direct message, or one with `confirm`, becomes delivered, or expires.
         """
         return self._wait_for_write(
             lambda: self.get_sent_message(message_id),

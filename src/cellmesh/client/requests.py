@@ -49,6 +49,14 @@ class SetDisplayName(Request, tag="set_display_name"):
     text: str
 
 
+class SetEmergency(Request, tag="set_emergency"):
+    text: str = ""
+
+
+class ClearEmergency(Request, tag="clear_emergency"):
+    pass
+
+
 class ReleaseCell(Request, tag="release_cell"):
     cell: Literal["position", "telemetry"]
 
@@ -62,6 +70,8 @@ class SendMessage(Request, tag="send_message"):
     recipient: Name
     text: str
     idempotency_key: IdempotencyKey | None = None
+    urgent: bool = False
+    confirm: bool = False
 
 
 class GetSentMessage(Request, tag="get_sent_message"):
@@ -96,6 +106,8 @@ NodeRequest = (
     | SetTelemetry
     | SetStatus
     | SetDisplayName
+    | SetEmergency
+    | ClearEmergency
     | ReleaseCell
     | GetCellState
     | SendMessage

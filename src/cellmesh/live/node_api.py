@@ -18,6 +18,7 @@ from cellmesh.client.model import (
     API_VERSION,
     CellWrite,
     Change,
+    Confirmation,
     InboxItem,
     MessageState,
     NodeInfo,
@@ -36,7 +37,7 @@ from cellmesh.live.subscriptions import Subscriber
 from cellmesh.node import writes
 from cellmesh.node.host import NodeUnavailableError, WriteResult
 from cellmesh.protocol import effects as events
-from cellmesh.protocol.interface import MeshNode, OwnerState, WriteState
+from cellmesh.protocol.interface import AlertingNode, MeshNode, OwnerState, WriteState
 from cellmesh.protocol.values import CellCopy, MessageId, WriteRefusedError
 
 # The cells that the scenario writes periodically, unless a client has set them.
@@ -52,11 +53,22 @@ class SentMessageRecorder(NodeRecorder):
     def __init__(self, store: NodeStore) -> None:
         super().__init__(lambda chunk: None)
         self._store = store
+        self._is_sent = False  # The last send was not refused.
 
     def record_send(self, time_us: int, message: MessageKey, recipient: str, text: str) -> None:
+        self._is_sent = True
         self._store.add_sent_message(
             SentMessage(views.format_message_id(message), time.time(), recipient, text, "pending")
         )
+
+    def record_refused_send(self, time_us: int, recipient: str, text: str) -> None:
+        self._is_sent = False
+
+    def record_flags(self, time_us: int, is_urgent: bool, needs_confirmation: bool) -> None:
+        """`NodeApi` fills the confirmation in before any client sees it."""
+        if self._is_sent and (is_urgent or needs_confirmation):
+            confirmation = Confirmation(0, 0, ()) if needs_confirmation else None
+            self._store.flag_last_message(is_urgent, confirmation)
 
     def _record_copies(self, time_us: int, copies: Sequence[Copy], is_shown: int) -> None:
         pass
@@ -84,6 +96,7 @@ class NodeApi:
             self._own_copies[cell.copy.kind] = cell.copy
             self._cell_states.record_boot(cell.copy)
         for message_id in self._store.sent_messages:
+            self._update_confirmation(views.parse_message_id(message_id))
             state = node.get_message_state(views.parse_message_id(message_id))
             if state is None:
                 self._store.expire_message(message_id)
@@ -127,8 +140,12 @@ class NodeApi:
                 return await self._write(writes.StatusWrite(text))
             case requests.SetDisplayName(text):
                 return await self._write(writes.DisplayNameWrite(text))
-            case requests.SendMessage(recipient, text, idempotency_key):
-                return await self._send_message(recipient, text, idempotency_key)
+            case requests.SetEmergency(text):
+                return await self._write(writes.EmergencyWrite(text))
+            case requests.ClearEmergency():
+                return await self._write(writes.EmergencyWrite(None))
+            case requests.SendMessage():
+                return await self._send_message(request)
             case requests.ReleaseCell(cell):
                 # A repeater gets its position from the scenario only once, after its boot.
                 if cell == "position" and self._site_write:
@@ -220,20 +237,24 @@ class NodeApi:
             for ordinal, item in enumerate(items, start_index + 1)
         ]
 
-    async def _send_message(
-        self, recipient: str, text: str, idempotency_key: str | None
-    ) -> CellWrite | SentMessage:
+    async def _send_message(self, request: requests.SendMessage) -> CellWrite | SentMessage:
+        text, idempotency_key = request.text, request.idempotency_key
+        flags = (request.urgent, request.confirm)
+        if any(flags) and not isinstance(self._host.node, AlertingNode):
+            raise InputError(f"protocol {self._manifest.protocol!r} has neither urgent nor confirm")
         if not text.strip():
             raise InputError("text is empty")
-        recipient = self._resolve_recipient(recipient)
+        recipient = self._resolve_recipient(request.recipient)
         if idempotency_key and (message := self._store.find_sent_message(idempotency_key)):
             if (message.recipient, message.text) != (recipient, text):
                 raise InputError(f"{idempotency_key=} was used with another recipient or text")
+            if (message.urgent, message.confirmation is not None) != flags:
+                raise InputError(f"{idempotency_key=} was used with another urgent or confirm")
             return message
         # A live host stores a write before `_write` first awaits, so no other send takes the key.
         self._store.next_idempotency_key = idempotency_key
         try:
-            return await self._write(writes.MessageSend(recipient, text))
+            return await self._write(writes.MessageSend(recipient, text, *flags))
         finally:
             self._store.next_idempotency_key = None
 
@@ -262,6 +283,7 @@ class NodeApi:
     ) -> None:
         def handle_result(result: WriteResult) -> None:
             if isinstance(result, MessageId):
+                self._update_confirmation(result)
                 self._notify_message(result)
             callback(result)
 
@@ -332,6 +354,9 @@ class NodeApi:
                         self._notify_replaced_write(write)
                 case events.MessageAcknowledged(message_id):
                     self._advance_message(message_id, "acknowledged")
+                case events.MessageConfirmed(message_id):
+                    if self._update_confirmation(message_id):
+                        self._notify_message(message_id)
                 case events.ReceiptReceived(message_id):
                     self._advance_message(message_id, "delivered")
                 case events.MessageExpired(message_id):
@@ -352,6 +377,20 @@ class NodeApi:
     def _notify_owners(self, addresses: list[int]) -> None:
         for subscriber in self._subscribers:
             subscriber.notify_owners(addresses)
+
+    def _update_confirmation(self, message_id: MessageId) -> bool:
+        """Return whether the stored message changed."""
+        node, key = self._host.node, views.format_message_id(message_id)
+        message = self._store.sent_messages.get(key)
+        if not (message and message.confirmation and isinstance(node, AlertingNode)):
+            return False
+        if (view := node.get_confirmation(message_id)) is None:
+            return False
+        missing = tuple(self._manifest.node_names[address] for address in view.missing)
+        if not (any(view) or message.recipient.startswith("#")):
+            missing = (message.recipient,)  # A walk-in that the node has not heard of.
+        count = len(view.confirmed)
+        return self._store.set_confirmation(key, Confirmation(count, count + len(missing), missing))
 
     def _advance_message(self, message_id: MessageId, state: MessageState) -> None:
         if self._store.advance_message_state(views.format_message_id(message_id), state):

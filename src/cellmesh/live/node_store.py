@@ -9,7 +9,13 @@ from typing import get_args
 
 import msgspec
 
-from cellmesh.client.model import MAX_SENT_MESSAGE_COUNT, CellName, MessageState, SentMessage
+from cellmesh.client.model import (
+    MAX_SENT_MESSAGE_COUNT,
+    CellName,
+    Confirmation,
+    MessageState,
+    SentMessage,
+)
 from cellmesh.live.cell_mirror import CellMirror
 from cellmesh.live.cursors import allocate_cursor, read_cursor
 from cellmesh.live.inbox_checkpoint import InboxCheckpoint
@@ -217,19 +223,38 @@ class NodeStore(SqliteStore):
         if message is None or _MESSAGE_STATES.index(state) <= _MESSAGE_STATES.index(message.state):
             return False
         is_expired = message.is_expired and state != "delivered"
+        if state == "delivered" and message.confirmation:
+            count = message.confirmation.recipient_count
+            message = msgspec.structs.replace(message, confirmation=Confirmation(count, count, ()))
         self._write_sent_message(
             msgspec.structs.replace(message, state=state, is_expired=is_expired)
         )
         return True
 
+    def flag_last_message(self, is_urgent: bool, confirmation: Confirmation | None) -> None:
+        message = next(reversed(self.sent_messages.values()))
+        self._write_sent_message(
+            msgspec.structs.replace(message, urgent=is_urgent, confirmation=confirmation)
+        )
+
+    def set_confirmation(self, message_id: str, confirmation: Confirmation) -> bool:
+        """Return whether the message changed. A delivered one keeps its recipients."""
+        message = self.sent_messages.get(message_id)
+        if message is None or message.state == "delivered" or message.confirmation == confirmation:
+            return False
+        self._write_sent_message(msgspec.structs.replace(message, confirmation=confirmation))
+        if confirmation.confirmed_count and not confirmation.missing:
+            self.advance_message_state(message_id, "delivered")
+        return True
+
     def expire_message(self, message_id: str) -> bool:
-        """Return whether the message changed. Only an undelivered direct message expires."""
+        """Return whether the message changed. It expires if it awaits a delivery."""
         message = self.sent_messages.get(message_id)
         if (
             message is None
             or message.is_expired
             or message.state == "delivered"
-            or message.recipient.startswith("#")
+            or (message.recipient.startswith("#") and message.confirmation is None)
         ):
             return False
         self._write_sent_message(msgspec.structs.replace(message, is_expired=True))

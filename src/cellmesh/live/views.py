@@ -10,6 +10,7 @@ from cellmesh.client.model import (
     CellName,
     CellState,
     CellWrite,
+    Emergency,
     InboxGap,
     InboxItem,
     InboxMessage,
@@ -25,6 +26,7 @@ from cellmesh.protocol.values import (
     CellCopy,
     CellKind,
     MessageId,
+    unpack_emergency,
     unpack_position,
     unpack_telemetry,
 )
@@ -36,6 +38,7 @@ CELL_NAMES: dict[int, CellName] = {
     CellKind.POSITION: "position",
     CellKind.TELEMETRY: "telemetry",
     CellKind.STATUS: "status",
+    CellKind.EMERGENCY: "emergency",
 }
 
 
@@ -76,6 +79,7 @@ def convert_owner(owner: OwnerView, uptime_us: int = 0) -> NodeView:
         has_shut_down=owner.has_shut_down,
         is_last_write_missing=owner.is_last_write_missing,
         is_reader_isolated=owner.is_reader_isolated,
+        emergency=_convert_cell(owner.cells.get(CellKind.EMERGENCY)),
     )
 
 
@@ -121,6 +125,9 @@ def convert_inbox_entry(entry: InboxEntry) -> InboxItem:
             delay_s=delay_s,
             is_late=event.is_late and not event.is_order_unknown,  # `7be78c5` stored both.
             is_order_unknown=event.is_order_unknown,
+            urgent=event.is_urgent,
+            confirm=event.needs_confirmation,
+            position=None if event.position is None else Position(*unpack_position(event.position)),
         )
     fields = (cursor, received_at, event.sender_name, event.sender, event.session_id)
     if isinstance(event, HistoryReset):
@@ -134,7 +141,10 @@ def _convert_cell(cell: CellView | None) -> Cell[Any] | None:
     return Cell(_convert_value(cell.copy), get_version(cell.copy), _convert_age(cell.value_age_us))
 
 
-def _convert_value(copy: CellCopy) -> str | Position | Telemetry:
+def _convert_value(copy: CellCopy) -> str | Position | Telemetry | Emergency:
+    if copy.kind == CellKind.EMERGENCY:
+        text = unpack_emergency(str(copy.value))
+        return Emergency(text is not None, text or "")
     if isinstance(copy.value, str):
         return copy.value
     if copy.kind == CellKind.POSITION:

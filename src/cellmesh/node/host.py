@@ -18,6 +18,7 @@ from cellmesh.node.recording import record_event
 from cellmesh.node.writes import (
     CellWrite,
     DisplayNameWrite,
+    EmergencyWrite,
     MessageSend,
     PositionWrite,
     StatusWrite,
@@ -25,13 +26,14 @@ from cellmesh.node.writes import (
     Write,
 )
 from cellmesh.protocol.effects import Effects, ShutdownCompleted, Transmission
-from cellmesh.protocol.interface import BootContext, MeshNode, NodeFactory
+from cellmesh.protocol.interface import AlertingNode, BootContext, MeshNode, NodeFactory
 from cellmesh.protocol.provisioning import Provisioning
 from cellmesh.protocol.values import (
     CellCopy,
     CellKind,
     MessageId,
     WriteRefusedError,
+    pack_emergency,
     pack_position,
     pack_telemetry,
 )
@@ -49,6 +51,7 @@ _CELL_KINDS = {
     TelemetryWrite: CellKind.TELEMETRY,
     StatusWrite: CellKind.STATUS,
     DisplayNameWrite: CellKind.IDENTITY,
+    EmergencyWrite: CellKind.EMERGENCY,
 }
 
 
@@ -315,8 +318,9 @@ class NodeHost:
         now_us = self.clock.to_monotonic_us(time_us)
         try:
             if isinstance(write, MessageSend):
-                message_id = node.send_message(now_us, write.recipient, write.text)
+                message_id = _send_message(node, now_us, write)
                 self.recorder.record_send(time_us, message_id, write.recipient, write.text)
+                self.recorder.record_flags(time_us, write.is_urgent, write.needs_confirmation)
                 self._report_write = lambda _: self._write_callbacks.popleft()(message_id)
             else:
                 self._report_write = partial(
@@ -325,6 +329,7 @@ class NodeHost:
         except WriteRefusedError as error:
             if isinstance(write, MessageSend):
                 self.recorder.record_refused_send(time_us, write.recipient, write.text)
+                self.recorder.record_flags(time_us, write.is_urgent, write.needs_confirmation)
             else:
                 self.recorder.record_refused_cell_write(time_us, _CELL_KINDS[type(write)])
             self._write_callbacks.popleft()(error)
@@ -437,6 +442,13 @@ class NodeHost:
             )
 
 
+def _send_message(node: MeshNode, now_us: int, send: MessageSend) -> MessageId:
+    flags = (send.is_urgent, send.needs_confirmation)
+    if any(flags) and isinstance(node, AlertingNode):
+        return node.send_flagged_message(now_us, send.recipient, send.text, *flags)
+    return node.send_message(now_us, send.recipient, send.text)
+
+
 def _write_cell(node: MeshNode, now_us: int, write: CellWrite) -> tuple[CellCopy, int | str]:
     """Return the stored version and the requested value, packed like a stored one."""
     match write:
@@ -450,3 +462,7 @@ def _write_cell(node: MeshNode, now_us: int, write: CellWrite) -> tuple[CellCopy
             return node.write_status(now_us, text), text
         case DisplayNameWrite(text):
             return node.write_display_name(now_us, text), text
+        case EmergencyWrite(text):
+            if not isinstance(node, AlertingNode):
+                raise WriteRefusedError("this protocol has no emergency cell")
+            return node.write_emergency(now_us, text), pack_emergency(text)

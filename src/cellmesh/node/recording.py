@@ -11,6 +11,7 @@ from cellmesh.protocol.effects import (
     GoneWithdrawn,
     HistoryReset,
     MessageAcknowledged,
+    MessageConfirmed,
     MessageDelivered,
     MessageExpired,
     OwnerGone,
@@ -35,6 +36,8 @@ def record_event(recorder: NodeRecorder, time_us: int, event: Event) -> None:
             recorder.record_message_acknowledgement(time_us, event.message_id)
         case ReceiptReceived():
             recorder.record_receipt(time_us, event.message_id)
+        case MessageConfirmed():
+            recorder.record_confirmations(time_us, event.message_id, event.addresses)
         case GapNoticed():
             recorder.record_gap_notice(
                 time_us, event.sender, event.session_id, event.first_number, event.last_number

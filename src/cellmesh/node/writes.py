@@ -25,10 +25,16 @@ class DisplayNameWrite(_Write, frozen=True):
     text: str
 
 
+class EmergencyWrite(_Write, frozen=True):
+    text: str | None  # None clears the emergency.
+
+
 class MessageSend(_Write, frozen=True):
     recipient: str  # "#channel" or a node's name.
     text: str
+    is_urgent: bool = False
+    needs_confirmation: bool = False
 
 
-CellWrite = PositionWrite | TelemetryWrite | StatusWrite | DisplayNameWrite
+CellWrite = PositionWrite | TelemetryWrite | StatusWrite | DisplayNameWrite | EmergencyWrite
 Write = CellWrite | MessageSend

@@ -81,6 +81,14 @@ class ReceiptReceived:
 
 
 @dataclass(frozen=True, slots=True)
+class MessageConfirmed:
+    """More recipients have this channel message of ours in their inboxes."""
+
+    message_id: MessageId
+    addresses: tuple[int, ...]
+
+
+@dataclass(frozen=True, slots=True)
 class MessageDelivered:
     """An inbox entry. A sender's own messages do not enter its inbox."""
 
@@ -91,6 +99,9 @@ class MessageDelivered:
     age_us: int | None = None  # An upper bound on the time since the send; None if unknown.
     is_late: bool = False  # It follows its own gap notice, or a later message of its sender.
     is_order_unknown: bool = False  # Its sender lost a disk, so it may be late or the newest.
+    is_urgent: bool = False
+    needs_confirmation: bool = False
+    position: int | None = None  # An urgent message's sender at the send; see `pack_position`.
 
 
 @dataclass(frozen=True, slots=True)
@@ -119,7 +130,7 @@ class HistoryReset:
 
 @dataclass(frozen=True, slots=True)
 class MessageExpired:
-    """This direct message of ours left the ring without a receipt."""
+    """This message of ours left the ring without a receipt or a confirmation that it needed."""
 
     message_id: MessageId
 
@@ -154,6 +165,7 @@ Event = (
     | CellAcknowledged
     | MessageAcknowledged
     | ReceiptReceived
+    | MessageConfirmed
     | MessageDelivered
     | GapNoticed
     | HistoryReset

@@ -4,7 +4,7 @@ import random
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from enum import StrEnum
-from typing import Protocol
+from typing import NamedTuple, Protocol, runtime_checkable
 
 from cellmesh.protocol.effects import Effects
 from cellmesh.protocol.provisioning import Member, Provisioning
@@ -21,7 +21,7 @@ class WriteState(StrEnum):
     PENDING = "pending"
     ACKNOWLEDGED = "acknowledged"
     SUPERSEDED = "superseded"  # Latest-value cells only.
-    DELIVERED = "delivered"  # Direct messages only.
+    DELIVERED = "delivered"  # Direct messages, and those that every recipient has confirmed.
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,6 +43,13 @@ class OwnerView:
     # Its shutdown notice names a status or display name that this node does not have yet.
     is_last_write_missing: bool = False
     is_reader_isolated: bool = False  # This node hears nobody, so its gone report says little.
+
+
+class ConfirmationView(NamedTuple):
+    """The addresses of a message's known recipients, ascending."""
+
+    confirmed: tuple[int, ...]
+    missing: tuple[int, ...]
 
 
 @dataclass(frozen=True, slots=True)
@@ -113,6 +120,21 @@ class MeshNode(Protocol):
 
         For one that has left the ring, return None, or DELIVERED while its receipt is held.
         """
+
+
+@runtime_checkable
+class AlertingNode(Protocol):
+    """Optional additions to `MeshNode`. Without them, a flagged message is sent like any other."""
+
+    def send_flagged_message(
+        self, now_us: int, recipient: str, text: str, is_urgent: bool, needs_confirmation: bool
+    ) -> MessageId: ...
+
+    def write_emergency(self, now_us: int, text: str | None) -> CellCopy:
+        """A `text` of None clears the emergency."""
+
+    def get_confirmation(self, message_id: MessageId) -> ConfirmationView | None:
+        """Return None unless the message is in this node's ring and needs confirmation."""
 
 
 NodeFactory = Callable[[BootContext], MeshNode]

@@ -5,15 +5,17 @@ from cellmesh.protocol.context import NEVER_US, SECOND_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import IDENTITY, STATUS, TELEMETRY
 from cellmesh.protocol.effects import Effects, ShutdownCompleted
-from cellmesh.protocol.interface import BootContext, OwnerView, WriteState
+from cellmesh.protocol.interface import BootContext, ConfirmationView, OwnerView, WriteState
 from cellmesh.protocol.sync.engine import Gossip
 from cellmesh.protocol.values import (
     MAX_DISPLAY_NAME_SIZE_BYTES,
+    MAX_EMERGENCY_SIZE_BYTES,
     MAX_MESSAGE_SIZE_BYTES,
     MAX_STATUS_SIZE_BYTES,
     CellCopy,
     MessageId,
     WriteRefusedError,
+    pack_emergency,
     pack_telemetry,
     validate_position,
     validate_telemetry,
@@ -94,10 +96,24 @@ class CellNode:
         validate_text("display name", text, MAX_DISPLAY_NAME_SIZE_BYTES)
         return self._write_cell(now_us, IDENTITY, text)
 
+    def write_emergency(self, now_us: int, text: str | None) -> CellCopy:
+        validate_text("emergency text", text or "", MAX_EMERGENCY_SIZE_BYTES)
+        self._begin_write(now_us)
+        copy = self._state.write_emergency(pack_emergency(text), now_us)
+        self.next_deadline_us = self._plan_timer(now_us + 1)
+        return copy
+
     def send_message(self, now_us: int, recipient: str, text: str) -> MessageId:
+        return self.send_flagged_message(now_us, recipient, text, False, False)
+
+    def send_flagged_message(
+        self, now_us: int, recipient: str, text: str, is_urgent: bool, needs_confirmation: bool
+    ) -> MessageId:
         validate_text("text", text, MAX_MESSAGE_SIZE_BYTES)
         self._begin_write(now_us)
-        message_id = self._state.send_message(recipient, text, now_us)
+        message_id = self._state.send_message(
+            recipient, text, now_us, is_urgent, needs_confirmation
+        )
         self.next_deadline_us = self._plan_timer(now_us + 1)
         return message_id
 
@@ -119,6 +135,9 @@ class CellNode:
 
     def get_message_state(self, message_id: MessageId) -> WriteState | None:
         return self._state.get_message_state(message_id)
+
+    def get_confirmation(self, message_id: MessageId) -> ConfirmationView | None:
+        return self._state.get_confirmation(message_id)
 
     def _write_cell(self, now_us: int, kind: int, value: int | str) -> CellCopy:
         self._begin_write(now_us)

@@ -30,15 +30,6 @@ def log_duty_cycle_source(radio: RadioConfig) -> None:
         )
 
 
-def warn_of_message_flags(scenario: Scenario) -> None:
-    if flagged_count := sum(bool(message.flags) for message in scenario.messages):
-        logger.warning(
-            "warning: the flags urgent and confirm have no effect on the protocol yet; "
-            "messages with a flag are sent like any other: %d",
-            flagged_count,
-        )
-
-
 def warn_of_unlisted_repeaters(scenario: Scenario) -> None:
     """Among surveyed sites, one that only the model describes tends to look the best."""
     listed_nodes = {index for link in scenario.links for index in link[:2]}
@@ -53,5 +44,4 @@ def warn_of_unlisted_repeaters(scenario: Scenario) -> None:
 
 def log_notices(scenario: Scenario) -> None:
     log_duty_cycle_source(scenario.settings.radio)
-    warn_of_message_flags(scenario)
     warn_of_unlisted_repeaters(scenario)

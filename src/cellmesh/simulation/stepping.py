@@ -116,9 +116,11 @@ class Simulation:
         assert isinstance(copy, CellCopy)
         return copy
 
-    def send_message(self, node: NodeKey, recipient: str, text: str) -> MessageId:
+    def send_message(
+        self, node: NodeKey, recipient: str, text: str, urgent: bool = False, confirm: bool = False
+    ) -> MessageId:
         """Like `write_cell`."""
-        message_id = self._complete_write(node, MessageSend(recipient, text))
+        message_id = self._complete_write(node, MessageSend(recipient, text, urgent, confirm))
         assert isinstance(message_id, MessageId)
         return message_id
 

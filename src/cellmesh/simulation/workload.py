@@ -19,6 +19,7 @@ from cellmesh.scenario.model import (
     BOOT_WINDOW_S,
     Action,
     Event,
+    MessageFlag,
     NodeKind,
     Scenario,
     to_microseconds,
@@ -94,7 +95,12 @@ class Workload:
                 ScheduledWrite(
                     to_microseconds(message.time_s),
                     message.sender,
-                    MessageSend(message.recipient, message.text),
+                    MessageSend(
+                        message.recipient,
+                        message.text,
+                        MessageFlag.URGENT in message.flags,
+                        MessageFlag.CONFIRM in message.flags,
+                    ),
                 )
                 for message in scenario.messages
             ),

@@ -44,11 +44,12 @@ def _report_at_sender(
 
 
 def _check_reports(run: Run, log: ViolationLog) -> None:
-    """Each delivery, acknowledgement, receipt and expiry concerns a message that was sent."""
+    """Each report of one of these types concerns a message that was sent."""
     for event in run.history.iterate_events(
         EventType.MESSAGE_DELIVERED,
         EventType.MESSAGE_ACKNOWLEDGED,
         EventType.RECEIPT_RECEIVED,
+        EventType.MESSAGE_CONFIRMED,
         EventType.MESSAGE_EXPIRED,
     ):
         message = run.ledger.find_message(event)
@@ -80,6 +81,9 @@ def _find_report_violation(event: Event, message: Message) -> ViolationKind | No
         for reader in message.readers.tolist()
     ):
         return ViolationKind.RECEIPT_WITHOUT_DELIVERY
+    elif event.type is EventType.MESSAGE_CONFIRMED:
+        if message.delivered_us.get(event.value, NEVER_US) > event.time_us:
+            return ViolationKind.CONFIRMATION_WITHOUT_DELIVERY
     elif event.type is EventType.MESSAGE_EXPIRED and event.time_us < message.ring_exit_us:
         return ViolationKind.MESSAGE_EXPIRED_EARLY
     return None

@@ -185,6 +185,13 @@ class NodeRecorder:
     def record_refused_send(self, time_us: int, recipient: str, text: str) -> None:
         self._record_event(EventType.MESSAGE_REFUSED, time_us, recipient, text)
 
+    def record_flags(self, time_us: int, is_urgent: bool, needs_confirmation: bool) -> None:
+        """Call after `record_send` or `record_refused_send`."""
+        if is_urgent:
+            self._record_event(EventType.URGENCY_REQUESTED, time_us)
+        if needs_confirmation:
+            self._record_event(EventType.CONFIRMATION_REQUESTED, time_us)
+
     def record_skipped_send(self, time_us: int, recipient: str, text: str) -> None:
         """Record a scenario's message for a sender that is down or paused."""
         self._record_event(EventType.MESSAGE_SKIPPED, time_us, recipient, text)
@@ -194,6 +201,12 @@ class NodeRecorder:
 
     def record_receipt(self, time_us: int, message: MessageKey) -> None:
         self._record_event(EventType.RECEIPT_RECEIVED, time_us, *message)
+
+    def record_confirmations(
+        self, time_us: int, message: MessageKey, readers: Iterable[int]
+    ) -> None:
+        for reader in readers:
+            self._record_event(EventType.MESSAGE_CONFIRMED, time_us, *message, reader)
 
     def record_expiry(self, time_us: int, message: MessageKey) -> None:
         self._record_event(EventType.MESSAGE_EXPIRED, time_us, *message)

@@ -24,8 +24,8 @@ PURPOSES = (
     "overhead",
 )
 
-CELL_KIND_NAMES = ("identity", "position", "telemetry", "status")
-IDENTITY, POSITION, TELEMETRY, STATUS = range(len(CELL_KIND_NAMES))
+CELL_KIND_NAMES = ("identity", "position", "telemetry", "status", "emergency")
+IDENTITY, POSITION, TELEMETRY, STATUS, EMERGENCY = range(len(CELL_KIND_NAMES))
 
 Copy = tuple[int, int, int, int, int, int | str]
 """(owner, kind, epoch, session_id, sequence, value)"""
@@ -72,6 +72,9 @@ class EventType(StrEnum):
     MESSAGE_EXPIRED = "message_expired"
     WALL_CLOCK_READ = "wall_clock_read"
     GONE_WITHDRAWN = "gone_withdrawn"
+    URGENCY_REQUESTED = "urgency_requested"  # For the node's last sent or refused message.
+    CONFIRMATION_REQUESTED = "confirmation_requested"  # The same.
+    MESSAGE_CONFIRMED = "message_confirmed"
 
 
 # The columns of events.parquet that each event type fills, in the order of the recorded tuple.
@@ -101,4 +104,5 @@ EVENT_COLUMNS: dict[str, tuple[str, ...]] = {
     EventType.MESSAGE_EXPIRED: _MESSAGE_COLUMNS,
     EventType.WALL_CLOCK_READ: ("wall_clock_s",),
     EventType.GONE_WITHDRAWN: ("owner",),
+    EventType.MESSAGE_CONFIRMED: (*_MESSAGE_COLUMNS, "value"),  # The recipient's address.
 }

@@ -53,6 +53,12 @@ class MessageOutcome:
         acknowledged_us = np.array(self.message.acknowledged_us)
         return float(compute_delays_s(self.message.sent_us, acknowledged_us))
 
+    @property
+    def confirmation_delays_s(self) -> Floats:
+        message = self.message
+        times_us = [message.confirmed_us.get(each, NEVER_US) for each in message.readers.tolist()]
+        return compute_delays_s(message.sent_us, np.array(times_us, np.int64))
+
 
 def measure_messages(run: Run, periods: Sequence[QuietPeriod]) -> list[MessageOutcome]:
     """Return the outcomes in order of send time, and add the messages' lags to `periods`."""
@@ -124,7 +130,7 @@ def _find_first_long_connections(connections: IntervalSet, node_count: int) -> I
 class EligiblePairs:
     """The (message, recipient) pairs of `message_delay_s`. Each message has a total weight of 1."""
 
-    def __init__(self, outcomes: Sequence[MessageOutcome]) -> None:
+    def __init__(self, outcomes: Sequence[MessageOutcome], delays_name: str = "delays_s") -> None:
         def select_pairs(attribute: str, dtype: type) -> NDArray[Any]:
             arrays = (attrgetter(attribute)(outcome)[outcome.is_eligible] for outcome in outcomes)
             return np.concatenate([np.empty(0, dtype), *arrays])
@@ -134,7 +140,7 @@ class EligiblePairs:
         self.senders = np.array([o.message.sender for o in outcomes], np.int64).repeat(counts)
         self.readers = select_pairs("message.readers", np.int64)
         self.is_delivered = select_pairs("is_delivered", bool)
-        delays_s, weights = select_pairs("delays_s", float), 1 / counts.repeat(counts)
+        delays_s, weights = select_pairs(delays_name, float), 1 / counts.repeat(counts)
         self.delays = Samples(delays_s, weights)
         self.late_share = compute_share(weights[delays_s > ON_TIME_S].sum(), weights.sum())
 
@@ -156,12 +162,17 @@ def summarize_messages(outcomes: Sequence[MessageOutcome]) -> tuple[Figures, Fig
     ack_delays_s = [outcome.ack_delay_s for outcome in timed if outcome.is_ack_eligible]
     delivered_count = sum(int(outcome.is_delivered.sum()) for outcome in timed)
     intended_delays_s = np.concatenate([[], *(outcome.delivery_delays_s for outcome in timed)])
+    urgent = EligiblePairs([each for each in timed if each.message.is_urgent])
+    orders = [each for each in timed if each.message.needs_confirmation]
+    confirmations = EligiblePairs(orders, "confirmation_delays_s")
     figures = {
         "intended_delivery_ratio": delivered_count / pair_count if pair_count else 1.0,
         "intended_delivery_count": pair_count,
         "completed_delivery_count": delivered_count,
         "intended_delay_s": Samples(intended_delays_s).summarize(DELAY_PERCENTILES),
         "message_delay_s": pairs.delays.summarize(DELAY_PERCENTILES),
+        "urgent_delay_s": urgent.delays.summarize(("p50", "max")),
+        "confirmation_delay_s": confirmations.delays.summarize(("p50", "p95", "max")),
         "message_completion_s": {
             audience: Samples(np.array(delays_s)).summarize(DELAY_PERCENTILES)
             for audience, delays_s in completions_s.items()

@@ -35,6 +35,9 @@ class Message:
     lost_disks: set[int] = field(default_factory=set)  # Nodes that lost it to a wipe or restore.
     delivered_us: dict[int, int] = field(default_factory=dict)  # The first, by reader.
     gap_noticed_us: dict[int, int] = field(default_factory=dict)
+    is_urgent: bool = False
+    needs_confirmation: bool = False
+    confirmed_us: dict[int, int] = field(default_factory=dict)  # When the sender first knew.
 
     @property
     def is_refused(self) -> bool:
@@ -133,6 +136,7 @@ class MessageLedger:
         ):
             if (message := self.find_message(event)) and message.sender == event.node:
                 message.acknowledged_us = min(message.acknowledged_us, event.time_us)
+        self._read_confirmations(history)
         for sender, messages in groupby(self.messages, attrgetter("sender")):
             stored = [message for message in messages if sender in message.holdings]
             for message, successor in zip(stored, stored[RING_SIZE:], strict=False):
@@ -180,13 +184,33 @@ class MessageLedger:
             or (is_continued and message.number <= min(first.number - 1, last_number))
         ]
 
+    def _read_confirmations(self, history: History) -> None:
+        for event in history.iterate_events(
+            EventType.MESSAGE_CONFIRMED, EventType.RECEIPT_RECEIVED
+        ):
+            if (message := self.find_message(event)) and message.sender == event.node:
+                is_receipt = event.type is EventType.RECEIPT_RECEIVED
+                for reader in message.readers.tolist() if is_receipt else (event.value,):
+                    message.confirmed_us.setdefault(reader, event.time_us)
+
     def _read_sends(self, history: History) -> None:
         members: defaultdict[str, list[int]] = defaultdict(list)
         for index, node in enumerate(history.scenario.nodes):
             for recipient in {node.name, *node.channels}:
                 members[recipient].append(index)
         send_counts: Counter[int] = Counter()
-        for event in history.iterate_events(EventType.MESSAGE_SENT, EventType.MESSAGE_REFUSED):
+        for event in history.iterate_events(
+            EventType.MESSAGE_SENT,
+            EventType.MESSAGE_REFUSED,
+            EventType.URGENCY_REQUESTED,
+            EventType.CONFIRMATION_REQUESTED,
+        ):
+            if event.type is EventType.URGENCY_REQUESTED:
+                self.messages[-1].is_urgent = True
+                continue
+            if event.type is EventType.CONFIRMATION_REQUESTED:
+                self.messages[-1].needs_confirmation = True
+                continue
             readers = np.array(members[event.recipient], np.int64)
             message = Message(
                 event.node,

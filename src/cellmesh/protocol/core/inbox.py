@@ -12,11 +12,12 @@ import msgspec
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.directory import BodyCodec, Directory
+from cellmesh.protocol.core.grid import get_coordinates
 from cellmesh.protocol.core.recipients import is_direct, map_recipient_names
 from cellmesh.protocol.core.records import FORK, Cell, Link, Message, Receipt
 from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.effects import GapNoticed, HistoryReset, MessageDelivered
-from cellmesh.protocol.values import RING_SIZE
+from cellmesh.protocol.values import RING_SIZE, pack_position
 
 CURSOR_KEY_PREFIX = "cursors/"
 MAX_CURSOR_LIST_SIZE = 2 * RING_SIZE  # The oldest element then concerns no message of any ring.
@@ -98,12 +99,14 @@ class Inbox:
         directory: Directory,
         codec: BodyCodec,
         publish_record: Callable[[Receipt | Cell], None],
+        confirm_delivery: Callable[[Message], None],
     ) -> None:
         self._context = context
         self._store = store
         self._directory = directory
         self._codec = codec
         self._publish_record = publish_record
+        self._confirm_delivery = confirm_delivery
         self.recipient_names = map_recipient_names(context.network, context.member)
         self._cursors: dict[int, Cursor] = {
             int(sender): cursor
@@ -349,6 +352,7 @@ class Inbox:
         now_us: int,
     ) -> None:
         sender, sent_us = message.owner, self._store.get_created_us(message)
+        network, point = self._context.network, message.position
         self._flush_resets(sender, cursor)
         self._context.emit_event(
             MessageDelivered(
@@ -359,12 +363,17 @@ class Inbox:
                 None if sent_us == DISTANT_PAST_US else now_us - sent_us,
                 is_late,
                 is_order_unknown,
+                message.is_urgent,
+                message.needs_confirmation,
+                pack_position(*get_coordinates(network, point)) if point else None,
             )
         )
         self._delivered_us[sender] = now_us
         _append_bounded(cursor.delivered_links, message.link)
         if is_direct(message.recipient):
             self._publish_record(self._extend_receipt(cursor, message))
+        elif message.needs_confirmation:
+            self._confirm_delivery(message)
 
     def _extend_receipt(self, cursor: Cursor, message: Message) -> Receipt:
         """Return a receipt for `message` and the deliveries before it, back to the last gap."""

@@ -8,7 +8,8 @@ The transport:
 - reports what others have: `note_held_elsewhere`, `note_lacked_elsewhere`
 - asks what to send: `take_changes`, `unacknowledged`, `list_missing_messages`, `get_row`
 
-It reads `store`, `directory`, `presence` and `clock`, and changes none of them.
+It reads `store`, `directory`, `presence` and `clock`, and changes none of them. It exchanges the
+sets of `confirmed`.
 """
 
 import math
@@ -17,6 +18,7 @@ from typing import Any
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.clock import WALL_MARGIN_US, MeshClock
+from cellmesh.protocol.core.confirmations import ConfirmedSets
 from cellmesh.protocol.core.directory import BodyCodec, Directory
 from cellmesh.protocol.core.gaps import GapPolicy, MissingMessages
 from cellmesh.protocol.core.grid import get_cell_size_m, is_within_tolerance, quantize_position
@@ -26,6 +28,7 @@ from cellmesh.protocol.core.owner import Owner
 from cellmesh.protocol.core.presence import Presence, view_cell
 from cellmesh.protocol.core.records import (
     CLIENT_KINDS,
+    EMERGENCY,
     END,
     FORK,
     LOSS,
@@ -43,13 +46,14 @@ from cellmesh.protocol.core.records import (
 )
 from cellmesh.protocol.core.rows import Form, Row
 from cellmesh.protocol.core.store import RecordStore
+from cellmesh.protocol.core.urgency import UrgentLimit
 from cellmesh.protocol.effects import SessionStarted
-from cellmesh.protocol.interface import OwnerState, OwnerView, WriteState
+from cellmesh.protocol.interface import ConfirmationView, OwnerState, OwnerView, WriteState
 from cellmesh.protocol.provisioning import Member
 from cellmesh.protocol.values import CellCopy, CellKind, MessageId
 
 RECORD_FORMAT_KEY = "format"
-RECORD_FORMAT_VERSION = 6
+RECORD_FORMAT_VERSION = 7
 PENDING_RECEIPTS_KEY = "pending-receipts"
 BOOT_COUNT_KEY = "boot-count"
 MIN_SITE_MOVE = 2  # In units of a site. Noise moves a rounded point by less.
@@ -73,7 +77,12 @@ class NodeState:
             directory.add_member(cell)
         self.presence = Presence(context, clock, store, directory, catch_up_us)
         self._outbox = Outbox(context, clock, store, directory, codec)
-        self._inbox = Inbox(context, store, directory, codec, self._publish_record)
+        self.confirmed = ConfirmedSets(context, store, directory)
+        self._inbox = Inbox(
+            context, store, directory, codec, self._publish_record, self.confirmed.note_delivery
+        )
+        self._message_limit = UrgentLimit(context, clock, "urgent messages")
+        self._emergency_limit = UrgentLimit(context, clock, "emergencies")
         self._gaps = GapPolicy(
             store, directory, self.presence, self._inbox, gap_timeout_us or catch_up_us
         )
@@ -125,8 +134,35 @@ class NodeState:
             self._update_unacknowledged()
         return create_copy(self._context.network, cell)
 
-    def send_message(self, recipient: str, text: str, now_us: int) -> MessageId:
-        message = self._outbox.send_message(recipient, text, self._may_lack_walk_in(now_us), now_us)
+    def write_emergency(self, value: str, now_us: int) -> CellCopy:
+        """Clearing one is never refused, and neither is a write that changes nothing."""
+        held = self._owner.get_cell(EMERGENCY)
+        is_kept = held and held.value == value and self._owner.can_keep_version(EMERGENCY, now_us)
+        if value and not is_kept:
+            self._emergency_limit.validate_call((value,), now_us)
+            self._emergency_limit.spend_token((value,), now_us)
+        return self.write_cell(EMERGENCY, value, now_us)
+
+    def send_message(
+        self,
+        recipient: str,
+        text: str,
+        now_us: int,
+        is_urgent: bool = False,
+        needs_confirmation: bool = False,
+    ) -> MessageId:
+        if is_urgent:
+            self._message_limit.validate_call((recipient, text), now_us)
+        fix = self._owner.get_cell(POSITION)
+        # The radio may have moved since a fix of an earlier boot.
+        point = fix.value if is_urgent and fix and self.store.get_created_us(fix) >= 0 else None
+        may_be_unknown = self._may_lack_walk_in(now_us)
+        message = self._outbox.send_message(
+            recipient, text, may_be_unknown, now_us, is_urgent, needs_confirmation, point
+        )
+        if is_urgent:
+            self._message_limit.spend_token((recipient, text), now_us)
+        self.confirmed.note_message(message)
         self._update_unacknowledged()
         return message.id
 
@@ -137,11 +173,22 @@ class NodeState:
     def get_message_state(self, message_id: MessageId) -> WriteState | None:
         if message_id.sender != self._context.address:
             return None
+        if self.confirmed.masks.get(message_id) and not self.confirmed.compute_missing_mask(
+            message_id
+        ):
+            return WriteState.DELIVERED
         if state := self._outbox.get_state(message_id[1:]):
             return state
         recovered = self.store.get_record(message_id)  # It was sent from a lost disk.
         has_receipt = isinstance(recovered, Message) and self.store.has_receipt(recovered)
         return WriteState.DELIVERED if has_receipt else None
+
+    def get_confirmation(self, message_id: MessageId) -> ConfirmationView | None:
+        message = self.store.rings[self._context.address].get(message_id[1:])
+        if message is None or message.id != message_id or not message.needs_confirmation:
+            return None
+        has_receipt = self.get_message_state(message_id) is WriteState.DELIVERED
+        return self.confirmed.view_message(message, has_receipt)
 
     def view_owner(self, member: Member, now_us: int) -> OwnerView:
         context = self._context
@@ -213,6 +260,8 @@ class NodeState:
             self._update_unacknowledged()
         if isinstance(record, Message):
             self._gaps.note_heard_message(record.owner, created_us, is_new, now_us)
+            if is_new:
+                self.confirmed.note_message(record)
         return is_new
 
     def note_held_elsewhere(self, record: Record) -> None:

@@ -77,7 +77,16 @@ class Outbox:
         """Return the messages that no other node is known to hold, oldest first."""
         return [each for each in self._iterate_sent(WriteState.PENDING) if each.body is not None]
 
-    def send_message(self, name: str, text: str, may_be_unknown: bool, now_us: int) -> Message:
+    def send_message(
+        self,
+        name: str,
+        text: str,
+        may_be_unknown: bool,
+        now_us: int,
+        is_urgent: bool,
+        needs_confirmation: bool,
+        position: tuple[int, int] | None,
+    ) -> Message:
         """If `may_be_unknown`, a message to an unknown name waits for that walk-in's key."""
         context, chain = self._context, self._chain
         recipient, public_key = self._resolve_recipient(name, may_be_unknown)
@@ -93,6 +102,9 @@ class Outbox:
             0,
             (),
             body,
+            is_urgent,
+            needs_confirmation,
+            position,
         )
         for oldest in self._store.list_excess_messages(message):
             if self.get_state(oldest.link) is WriteState.PENDING and oldest.body is not None:

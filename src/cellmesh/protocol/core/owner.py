@@ -13,12 +13,11 @@ from cellmesh.protocol.core.clock import MILLISECOND_US, WALL_MARGIN_US, MeshClo
 from cellmesh.protocol.core.records import (
     CLIENT_KINDS,
     END,
-    IDENTITY,
     POSITION,
     ROW_KINDS,
     SECOND_MS,
-    STATUS,
     TELEMETRY,
+    TEXT_KINDS,
     Cell,
     compute_text_hash,
     create_copy,
@@ -176,7 +175,7 @@ class Owner:
         return *(cell and cell[2:] for cell in cells), self._compute_text_hash()
 
     def _compute_text_hash(self) -> int:
-        return compute_text_hash(self.get_cell(IDENTITY), self.get_cell(STATUS))
+        return compute_text_hash(*map(self.get_cell, TEXT_KINDS))
 
     def _find_write_time_us(self, kind: int) -> int | None:
         """Return the monotonic time of the write, if its stamp may be from a lagging clock."""

@@ -14,9 +14,7 @@ from cellmesh.protocol.core.directory import Directory
 from cellmesh.protocol.core.records import (
     CLIENT_KINDS,
     END,
-    IDENTITY,
     POSITION,
-    STATUS,
     TELEMETRY,
     TEXT_KINDS,
     Cell,
@@ -290,7 +288,7 @@ class Presence:
 
     def _has_texts(self, address: int, text_hash: int) -> bool:
         cells = self._store.cells
-        return text_hash == compute_text_hash(cells[IDENTITY][address], cells[STATUS][address])
+        return text_hash == compute_text_hash(*(cells[kind][address] for kind in TEXT_KINDS))
 
     def _get_silence_start_us(self, address: int) -> int:
         """A restarted node may have heard the owner just before it stopped."""

@@ -15,15 +15,15 @@ from cellmesh.protocol.core.grid import get_coordinates
 from cellmesh.protocol.provisioning import Network
 from cellmesh.protocol.values import RING_SIZE, CellCopy, CellKind, MessageId, pack_position
 
-IDENTITY, POSITION, TELEMETRY, STATUS = CLIENT_KINDS = tuple(int(kind) for kind in CellKind)
+IDENTITY, POSITION, TELEMETRY, STATUS, EMERGENCY = CLIENT_KINDS = tuple(map(int, CellKind))
 ROW_KINDS = (POSITION, TELEMETRY)
-TEXT_KINDS = (IDENTITY, STATUS)
-END = 4  # A clean shutdown: (position, telemetry, text hash), each cell as (stamp, value) or None.
-MEMBER = 5  # A walk-in's identity: (name, kind, channels, public key).
-SITE = 6  # Where a repeater stands, in units of `SITE_UNIT_M`.
-FORK = 7  # Any node writes it: the session, and the stamp, of a message that revealed a lost disk.
-LOSS = 8  # The owner may lack its own messages up to this stamp. It has no value.
-KIND_COUNT = 9
+TEXT_KINDS = (IDENTITY, STATUS, EMERGENCY)
+END = 5  # A clean shutdown: (position, telemetry, text hash), each cell as (stamp, value) or None.
+MEMBER = 6  # A walk-in's identity: (name, kind, channels, public key).
+SITE = 7  # Where a repeater stands, in units of `SITE_UNIT_M`.
+FORK = 8  # Any node writes it: the session, and the stamp, of a message that revealed a lost disk.
+LOSS = 9  # The owner may lack its own messages up to this stamp. It has no value.
+KIND_COUNT = 10
 
 SESSION_ID_BITS = 32
 CHAIN_ID_BITS = 12
@@ -69,6 +69,9 @@ class Message(NamedTuple):
     skip_count: int  # So many preceding numbers of the session share no reader with this message.
     links: tuple[Link, ...]
     body: bytes | None  # None in a header.
+    is_urgent: bool = False
+    needs_confirmation: bool = False
+    position: tuple[int, int] | None = None  # The sender's grid point, if it is urgent.
 
     @property
     def id(self) -> MessageId:
@@ -124,6 +127,13 @@ class Receipt(NamedTuple):
 Record = Cell | Message | Receipt
 
 
+def is_urgent(record: Record) -> bool:
+    """Return whether `record` is a call for help. Its author has bounded their rate."""
+    if isinstance(record, Cell):
+        return record.kind == EMERGENCY and bool(record.value)
+    return isinstance(record, Message) and record.is_urgent
+
+
 def freeze_value(value: Any) -> Any:
     """Return a decoded value with tuples in place of its lists."""
     return tuple(map(freeze_value, value)) if isinstance(value, list) else value
@@ -135,11 +145,11 @@ def compute_fingerprint(fields: tuple[Any, ...]) -> int:
     return int.from_bytes(hashlib.blake2s(msgspec.msgpack.encode(fields), digest_size=8).digest())
 
 
-def compute_text_hash(identity: Cell | None, status: Cell | None) -> int:
+def compute_text_hash(identity: Cell | None, status: Cell | None, emergency: Cell | None) -> int:
     """Return the hash by which a full row names the text cells. It is 0 only if there is none."""
-    if identity is None and status is None:
-        return 0
-    return compute_fingerprint((identity, status)) % ((1 << TEXT_HASH_BITS) - 1) + 1
+    # Stored ends have hashes of only the first two.
+    cells = (identity, status) if emergency is None else (identity, status, emergency)
+    return compute_fingerprint(cells) % ((1 << TEXT_HASH_BITS) - 1) + 1 if any(cells) else 0
 
 
 def list_last_cells(end: Cell) -> list[Cell | None]:

@@ -27,6 +27,7 @@ from cellmesh.protocol.wire.envelope import HIGH_SLOT_SIZE_BYTES
 from cellmesh.protocol.wire.frames import (
     LIVENESS_STEP_US,
     Acknowledgement,
+    Confirmations,
     Congestion,
     Filter,
     Item,
@@ -191,6 +192,10 @@ class Gossip:
                 self._receive_liveness_set(item, frame, now_us)
             elif isinstance(item, Acknowledgement):
                 self._records.receive_acknowledgement(item, reception, now_us)
+            elif isinstance(item, Confirmations):
+                self.uplink.confirmations.receive_item(
+                    item, frame.origin, reception.exposure, now_us
+                )
             elif isinstance(item, Reservation):
                 self._receive_reservation(item.address, frame, now_us)
             elif isinstance(item, Filter):
@@ -319,6 +324,7 @@ class Gossip:
         self.uplink.review_evidence(now_us)
         self._backbone.choose_route(now_us)
         self._offers.relay_count = len(self._neighbours.list_relays(now_us))
+        self.uplink.confirmations.relay_count = self._offers.relay_count
         self.uplink.reporter.has_many_relays = self._offers.relay_count > MAX_SPARSE_COUNT
         self._offers.expire_records(now_us)
         # A radio that was cut off relays until it has a route, but needs no other node's mail.
@@ -590,6 +596,7 @@ class Gossip:
         if relay.queue.has_parallel_paths() and self.uplink.admission.is_congested():
             body.add_item(Congestion())
         may_repeat = self._budget.has_surplus(now_us) and backbone.get_parent() is not None
+        self.uplink.confirmations.fill_turn(body, now_us)
         relay.fill_turn(body, slot, may_repeat, now_us)
         relay.note_sent_turn(body, slot)
         if Reservation in map(type, body.items):  # This relay must listen in that window.

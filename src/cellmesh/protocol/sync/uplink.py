@@ -12,6 +12,7 @@ from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import END, Receipt, Record
 from cellmesh.protocol.core.rows import Form, Row
+from cellmesh.protocol.sync.confirmations import ConfirmationExchange
 from cellmesh.protocol.sync.framing import Framer, OutgoingFrame
 from cellmesh.protocol.sync.relay import create_update
 from cellmesh.protocol.sync.repair import Repair
@@ -67,6 +68,7 @@ class Uplink:
         self._repair = repair
         self.window = window
         self.reporter = Reporter(context, grid, state)
+        self.confirmations = ConfirmationExchange(context, grid, state)
         self.voucher = Voucher(context, state.clock, state.presence)
         self.admission = RequestAdmission(context.rng)
         self._token_period_us = max(grid.cycle_us, grid.lap_us)
@@ -278,6 +280,8 @@ class Uplink:
             self.window.add_reservation(body, now_us)
         if needs_route:
             self._needs_window |= not self._add_route(body, now_us)
+        if not is_extra:
+            self.confirmations.fill_report(body, now_us)
         # A report has room for one item, so mail gets a token before the retry of a row does.
         receipts = [each for each in state.unacknowledged.values() if isinstance(each, Receipt)]
         has_mail_requests = self._has_mail_requests(now_us)

@@ -10,11 +10,13 @@ from cellmesh.protocol.core.rows import TICK_US
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT, Network
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
+from cellmesh.protocol.wire.confirmation_codec import read_confirmations, write_confirmations
 from cellmesh.protocol.wire.frames import (
     FINGERPRINT_BITS,
     SENDER_CHECK_BITS,
     Acknowledgement,
     Claim,
+    Confirmations,
     Congestion,
     Filter,
     Fragment,
@@ -59,6 +61,7 @@ PURPOSES: dict[type, Purpose] = {
     TurnUsage: Purpose.SCHEDULING,
     MissingMessages: Purpose.REPAIR,
     Reservation: Purpose.SCHEDULING,
+    Confirmations: Purpose.MESSAGES,
     Congestion: Purpose.SCHEDULING,
 }
 ITEM_TYPES = tuple(PURPOSES)
@@ -195,6 +198,8 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
             items.append(Reservation(address))
         elif item_type is Congestion:
             items.append(Congestion())
+        elif item_type is Confirmations:
+            items.append(read_confirmations(reader, origin))
         elif item_type is Summary:
             items.append(read_summary(reader, origin))
         elif item_type is Filter:
@@ -256,6 +261,8 @@ class FrameBody:
                 writer.write_unsigned(item.predecessor_count)
             case Reservation() if origin.is_turn:
                 writer.write_bits(item.address, ADDRESS_BITS)
+            case Confirmations():
+                write_confirmations(writer, item, origin)
             case Summary():
                 write_summary(writer, item, origin)
             case Filter():

@@ -8,6 +8,7 @@ from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.records import Record
 from cellmesh.protocol.core.rows import TICK_US, Row
 from cellmesh.protocol.provisioning import ADDRESS_BITS
+from cellmesh.protocol.values import MessageId
 
 FINGERPRINT_BITS = 32  # Of a record's fingerprint, in an acknowledgement and in a fragment.
 PREDECESSOR_COUNT = 3  # Of the addresses before a report's sender. Their fixes fill its slot.
@@ -43,6 +44,14 @@ class Acknowledgement(NamedTuple):
 
     fingerprint: int
     predecessor_count: int  # The next lower numbers of a message's session that it also has.
+
+
+class Confirmations(NamedTuple):
+    """The addresses in `mask` have the message. In a request, the sender does not know that."""
+
+    message_id: MessageId
+    mask: int
+    is_request: bool = False
 
 
 class Reservation(NamedTuple):
@@ -127,6 +136,7 @@ class TurnUsage(NamedTuple):
 Item = (
     Update
     | Acknowledgement
+    | Confirmations
     | Reservation
     | Congestion
     | Summary

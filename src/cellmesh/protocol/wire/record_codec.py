@@ -9,6 +9,7 @@ from cellmesh.protocol.core.recipients import (
 )
 from cellmesh.protocol.core.records import (
     CHAIN_ID_BITS,
+    EMERGENCY,
     END,
     FORK,
     IDENTITY,
@@ -34,11 +35,15 @@ from cellmesh.protocol.provisioning import ADDRESS_BITS, KEY_SIZE_BYTES, Network
 from cellmesh.protocol.text import compress_text, decompress_text
 from cellmesh.protocol.values import (
     MAX_DISPLAY_NAME_SIZE_BYTES,
+    MAX_EMERGENCY_SIZE_BYTES,
     MAX_MESSAGE_SIZE_BYTES,
     MAX_STATUS_SIZE_BYTES,
     MAX_TEMPERATURE_C,
     MIN_TEMPERATURE_C,
+    MessageId,
+    pack_emergency,
     pack_telemetry,
+    unpack_emergency,
     unpack_telemetry,
 )
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
@@ -127,6 +132,9 @@ def write_value(writer: BitWriter, kind: int, value: Any) -> None:
         writer.write_signed(temperature_c - TYPICAL_TEMPERATURE_C, 4)
     elif kind == FORK:
         writer.write_bits(value, SESSION_ID_BITS)
+    elif kind == EMERGENCY:
+        if writer.write_flag(bool(value)):
+            _write_text(writer, unpack_emergency(value) or "")
     elif kind != LOSS:
         _write_text(writer, value)
 
@@ -142,6 +150,9 @@ def read_value(reader: BitReader, kind: int) -> Any:
         return pack_telemetry(battery_percent, temperature_c)
     if kind in (FORK, LOSS):
         return reader.read_bits(SESSION_ID_BITS) if kind == FORK else None
+    if kind == EMERGENCY:
+        text = _read_text(reader, MAX_EMERGENCY_SIZE_BYTES) if reader.read_flag() else None
+        return pack_emergency(text)
     return _read_text(
         reader, MAX_DISPLAY_NAME_SIZE_BYTES if kind == IDENTITY else MAX_STATUS_SIZE_BYTES
     )
@@ -206,13 +217,15 @@ def _read_cell(reader: BitReader, network: Network, context: RecordContext) -> C
     return Cell(owner, kind, stamp, (*cells, _read_implied(reader, 0, TEXT_HASH_BITS)))
 
 
-def _write_id(writer: BitWriter, record: Message | Receipt, context: RecordContext) -> None:
-    _write_implied(writer, record.owner, context.sender, ADDRESS_BITS)
+def write_id(
+    writer: BitWriter, record: Message | Receipt | MessageId, context: RecordContext
+) -> None:
+    _write_implied(writer, record[0], context.sender, ADDRESS_BITS)
     _write_implied(writer, record.session_id, context.session_id, SESSION_ID_BITS)
     writer.write_unsigned(record.number - 1, NUMBER_ORDER)
 
 
-def _read_id(reader: BitReader, context: RecordContext) -> tuple[int, int, int]:
+def read_id(reader: BitReader, context: RecordContext) -> tuple[int, int, int]:
     return (
         _read_implied(reader, context.sender, ADDRESS_BITS),
         _read_implied(reader, context.session_id, SESSION_ID_BITS),
@@ -228,7 +241,7 @@ def _write_message(writer: BitWriter, message: Message, context: RecordContext) 
         writer.write_signed(message.number - previous.number - 1)
         _write_stamp(writer, message.stamp, previous.stamp)
     else:
-        _write_id(writer, message, context)
+        write_id(writer, message, context)
         _write_implied(writer, message.chain_id, get_chain_id(message.session_id), CHAIN_ID_BITS)
         _write_stamp(writer, message.stamp, context.time_ms)
     write_recipient(writer, message.recipient)
@@ -239,6 +252,11 @@ def _write_message(writer: BitWriter, message: Message, context: RecordContext) 
         writer.write_signed(number - (message.number - message.skip_count - 1))
     if writer.write_flag(message.body is not None):
         writer.write_sized_bytes(message.body or b"")
+    is_flagged = writer.write_flag(message.is_urgent or message.needs_confirmation)
+    if is_flagged and writer.write_flag(message.is_urgent):
+        writer.write_flag(message.needs_confirmation)
+        if writer.write_flag(message.position is not None):
+            write_value(writer, POSITION, message.position)
 
 
 def _read_message(reader: BitReader, context: RecordContext) -> Message:
@@ -247,7 +265,7 @@ def _read_message(reader: BitReader, context: RecordContext) -> Message:
         number = previous.number + 1 + reader.read_signed()
         stamp = _read_stamp(reader, previous.stamp)
     else:
-        owner, session_id, number = _read_id(reader, context)
+        owner, session_id, number = read_id(reader, context)
         chain_id = _read_implied(reader, get_chain_id(session_id), CHAIN_ID_BITS)
         stamp = _read_stamp(reader, context.time_ms)
     recipient, skip_count = read_recipient(reader), reader.read_unsigned(0, number - 1)
@@ -261,7 +279,11 @@ def _read_message(reader: BitReader, context: RecordContext) -> Message:
     if any(link[1] < 1 or (link[0] == session_id and link[1] >= number) for link in links):
         raise MalformedFrameError(f"a message of {number=} has {links=}")
     body = reader.read_sized_bytes() if reader.read_flag() else None
-    return Message(owner, session_id, number, stamp, chain_id, recipient, skip_count, links, body)
+    is_urgent = (is_flagged := reader.read_flag()) and reader.read_flag()
+    needs_confirmation = reader.read_flag() if is_urgent else is_flagged
+    position = read_value(reader, POSITION) if is_urgent and reader.read_flag() else None
+    header = (owner, session_id, number, stamp, chain_id, recipient, skip_count, links)
+    return Message(*header, body, is_urgent, needs_confirmation, position)
 
 
 def write_record(
@@ -272,7 +294,7 @@ def write_record(
     elif isinstance(record, Message):
         _write_message(writer, record, context)
     else:
-        _write_id(writer, record, context)
+        write_id(writer, record, context)
         _write_stamp(writer, record.stamp, context.time_ms)
         writer.write_unsigned(record.last_number - record.number)
         if not writer.write_flag(record.recipient == context.sender):
@@ -286,7 +308,7 @@ def read_record(
         return _read_cell(reader, network, context)
     if record_type is Message:
         return _read_message(reader, context)
-    owner, session_id, number = _read_id(reader, context)
+    owner, session_id, number = read_id(reader, context)
     stamp, last_number = _read_stamp(reader, context.time_ms), number + reader.read_unsigned()
     recipient = context.sender if reader.read_flag() else read_recipient(reader)
     return Receipt(owner, session_id, number, stamp, last_number, recipient)

@@ -1,4 +1,4 @@
-"""Converts the node records of formats 1 to 5 to the present one. See journal/conversion.md."""
+"""Converts the node records of formats 1 to 6 to the present one. See journal/conversion.md."""
 
 from collections.abc import Iterable, Mapping
 
@@ -8,6 +8,7 @@ from cellmesh.protocol.access.duty import BALANCE_KEY
 from cellmesh.protocol.core.node_state import RECORD_FORMAT_KEY, RECORD_FORMAT_VERSION
 from cellmesh.protocol.provisioning import Provisioning
 from cellmesh.storage.conversion.cells import convert_cells
+from cellmesh.storage.conversion.kinds import LAST_FORMAT_WITHOUT_EMERGENCY, renumber_cell_kinds
 from cellmesh.storage.conversion.mail import convert_mail
 from cellmesh.storage.conversion.old_records import OldRecords
 from cellmesh.storage.store import InboxEvent, StoreError
@@ -26,6 +27,9 @@ def convert_records(
             raise StoreError(
                 f"record_format_version={version}; this release reads 1 to {RECORD_FORMAT_VERSION}"
             )
+        if version == LAST_FORMAT_WITHOUT_EMERGENCY:
+            format_record = msgspec.msgpack.encode(RECORD_FORMAT_VERSION)
+            return renumber_cell_kinds(records) | {RECORD_FORMAT_KEY: format_record}
         values = {
             RECORD_FORMAT_KEY: RECORD_FORMAT_VERSION,
             **convert_cells(old, version, provisioning.member.address),

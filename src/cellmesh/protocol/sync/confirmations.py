@@ -1,0 +1,166 @@
+"""When a node sends confirmations. They only ride in frames that it sends anyway.
+
+A recipient reports its own until a turn has it. A relay passes new members on. Whatever that
+loses, a relay or the message's sender requests again, ever more rarely, and only while a missing
+recipient is alive or some node has just returned. See journal/urgent-and-confirmations.md.
+"""
+
+from dataclasses import dataclass
+
+from cellmesh.protocol.access.slots import SlotGrid
+from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
+from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.core.confirmations import create_mask, list_addresses
+from cellmesh.protocol.core.node_state import NodeState
+from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+from cellmesh.protocol.values import MessageId
+from cellmesh.protocol.wire.frame_codec import FrameBody
+from cellmesh.protocol.wire.frames import Confirmations, FrameOrigin
+
+TURN_SHARE = 0.25  # The most that confirmations take of a turn.
+BLOCK_SIZE = 8  # A turn has all known members of a block of addresses, which lengthens the runs.
+FULL_PRIORITY_COUNT = 12  # So many second-hand members are worth a message's id in every turn.
+MAX_REQUEST_INTERVAL_US = GONE_TIMEOUT_US // 3
+EAGER_REPORT_COUNT = 2  # Later attempts take every second report, so that rows get through.
+
+
+@dataclass(slots=True)
+class _Progress:
+    request_us: int  # When a request is next considered.
+    interval_us: int
+    due_mask: int = 0  # The members that this node has yet to send in a turn,
+    repeat_mask: int = 0  # and those of them that it sends twice.
+    report_count: int | None = None  # Of its own confirmation, while no turn has had that.
+    is_delivered: bool = False
+
+
+class ConfirmationExchange:
+    def __init__(self, context: NodeContext, grid: SlotGrid, state: NodeState) -> None:
+        self._context = context
+        self._state = state
+        self._sets = state.confirmed
+        self._own_bit = 1 << context.address
+        self._min_interval_us = max(grid.cycle_us // 2, 2 * grid.turn_interval_us)
+        self._first_request_us = grid.cycle_us + self._min_interval_us  # Each owner has reported.
+        self._has_reported = False  # In its last report.
+        self._progress = {  # A request recovers whatever the last boot had yet to send.
+            key: _Progress(0, self._min_interval_us, is_delivered=bool(mask & self._own_bit))
+            for key, mask in self._sets.masks.items()
+        }
+        self.relay_count = 0  # Of those that this node hears.
+
+    def receive_item(
+        self, item: Confirmations, origin: FrameOrigin, exposure: float, now_us: int
+    ) -> None:
+        self._update_progress(now_us)
+        if (progress := self._progress.get(item.message_id)) is None:
+            return
+        if item.is_request:
+            answer_mask = item.mask & self._sets.masks[item.message_id]
+            progress.due_mask |= answer_mask
+            if answer_mask & self._own_bit and progress.report_count is None:
+                progress.report_count = 0
+            return
+        is_sparse = self.relay_count < MAX_SPARSE_COUNT
+        if origin.is_turn:
+            if item.mask & self._own_bit:
+                progress.report_count, progress.is_delivered = None, True
+            if not is_sparse and self._context.rng.random() < exposure:
+                self._note_send(progress, item.mask)
+        else:
+            progress.due_mask |= 1 << origin.sender  # It has heard no turn with its bit.
+        if new_mask := self._sets.merge_mask(item.message_id, item.mask):
+            progress.due_mask |= new_mask
+            progress.repeat_mask |= new_mask if is_sparse or not origin.is_turn else 0
+            progress.interval_us = self._min_interval_us
+            progress.request_us = min(progress.request_us, now_us + self._first_request_us)
+
+    def fill_report(self, body: FrameBody, now_us: int) -> None:
+        """Add at most one item, which displaces a part of the rows."""
+        self._update_progress(now_us)
+        has_reported, self._has_reported = self._has_reported, False
+        pending = [
+            (each.report_count, -key.number, key)
+            for key, each in self._progress.items()
+            if each.report_count is not None
+        ]
+        if pending and not (has_reported and min(pending)[0] >= EAGER_REPORT_COUNT):
+            count, _, key = min(pending)
+            self._has_reported = body.add_item(Confirmations(key, self._sets.masks[key]))
+            self._progress[key].report_count = count + self._has_reported
+        elif not has_reported:
+            own_keys = [key for key in self._progress if key.sender == self._context.address]
+            self._has_reported = self._add_request(body, own_keys, 0, now_us)
+
+    def fill_turn(self, body: FrameBody, now_us: int) -> None:
+        self._update_progress(now_us)
+        if not self._progress:
+            return
+        rng, reserved_bits = self._context.rng, int(body.free_bits * (1 - TURN_SHARE))
+        is_sparse = self.relay_count < MAX_SPARSE_COUNT
+        for key, progress in rng.sample(list(self._progress.items()), len(self._progress)):
+            due_mask = progress.due_mask if key.sender != self._context.address else 0
+            due_mask = due_mask or progress.due_mask * is_sparse
+            priority = due_mask.bit_count() / FULL_PRIORITY_COUNT
+            if due_mask and (is_sparse or progress.repeat_mask or rng.random() < priority):
+                item = Confirmations(key, self._sets.masks[key])
+                first_mask = progress.repeat_mask
+                sent_mask = self._add_blocks(body, item, (first_mask, due_mask), reserved_bits)
+                self._note_send(progress, sent_mask)
+        self._add_request(body, list(self._progress), reserved_bits, now_us)
+
+    def _update_progress(self, now_us: int) -> None:
+        masks = self._sets.masks
+        for key in self._progress.keys() - masks.keys():
+            del self._progress[key]
+        for key, mask in masks.items():
+            if (progress := self._progress.get(key)) is None:
+                progress = _Progress(now_us + self._first_request_us, self._min_interval_us)
+                self._progress[key] = progress
+            if mask & self._own_bit and not progress.is_delivered:
+                progress.is_delivered, progress.report_count = True, 0
+                progress.due_mask |= self._own_bit
+                progress.repeat_mask |= self._own_bit
+
+    def _note_send(self, progress: _Progress, mask: int) -> None:
+        progress.due_mask &= ~mask | progress.repeat_mask
+        progress.repeat_mask &= ~mask
+
+    def _add_request(
+        self, body: FrameBody, keys: list[MessageId], reserved_bits: int, now_us: int
+    ) -> bool:
+        """Consider the most overdue of `keys`; return whether a request was added."""
+        presence, context = self._state.presence, self._context
+        for key in sorted(keys, key=lambda each: self._progress[each].request_us):
+            if now_us < (progress := self._progress[key]).request_us:
+                break
+            progress.request_us = now_us + progress.interval_us
+            progress.interval_us = min(2 * progress.interval_us, MAX_REQUEST_INTERVAL_US)
+            # All neighbours hear the answer, so a few requests serve many relays.
+            draw = context.rng.random() * self.relay_count
+            if key.sender != context.address and draw > MAX_SPARSE_COUNT / 2:
+                continue
+            missing_mask = self._sets.compute_missing_mask(key) & ~self._own_bit
+            live_mask = create_mask(filter(self._state.is_live, list_addresses(missing_mask)))
+            # A node that has returned may hold the confirmation of one that has died since.
+            has_return = max(presence.returned_us.values(), default=0) > now_us - GONE_TIMEOUT_US
+            item = Confirmations(key, (1 << MAX_NODE_COUNT) - 1 & ~self._sets.masks[key], True)
+            if self._add_blocks(body, item, (live_mask, missing_mask * has_return), reserved_bits):
+                return True
+        return False
+
+    def _add_blocks(
+        self, body: FrameBody, item: Confirmations, due_masks: tuple[int, ...], reserved_bits: int
+    ) -> int:
+        """Add the blocks of `item` that intersect `due_masks`, while they fit; return those."""
+        first, mask = self._context.rng.randrange(0, MAX_NODE_COUNT, BLOCK_SIZE), 0
+        for due_mask in filter(None, due_masks):
+            for start in range(first, first + MAX_NODE_COUNT, BLOCK_SIZE):
+                block = item.mask & (1 << BLOCK_SIZE) - 1 << start % MAX_NODE_COUNT
+                if block & due_mask & ~mask:
+                    size_bits = body.count_bits(item._replace(mask=mask | block))
+                    if size_bits + reserved_bits > body.free_bits:
+                        break
+                    mask |= block
+        return mask if mask and body.add_item(item._replace(mask=mask)) else 0
