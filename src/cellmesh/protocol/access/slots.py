@@ -23,9 +23,8 @@ REPORT_SIZE_BYTES = 22  # The envelope takes 10; a full row, or a fix with three
 WINDOW_SIZE_BYTES = 49  # Holds about nineteen in twenty field messages whole.
 TURN_COUNT = 3
 MIN_TURN_SIZE_BYTES = 110  # Below this, the preamble and the headers take over a third of a turn.
-MAX_TURN_SIZE_BYTES = 250
-TURN_BASE_SIZE_BYTES = 58  # For everything but rows.
-ROW_SIZE_BYTES = 11  # Of turns, for each owner with a slot in the round.
+TURN_BASE_SIZE_BYTES = 58
+OWNER_SIZE_BYTES = 0.106  # Of each turn, since messages and rows grow with the roster.
 # Turn counts and sizes for a mesh whose cycle is too long for promise 4 only with the usual turns.
 SHORT_TURNS = ((2, 110), (2, 88))
 MAX_FRESH_CYCLE_US = 29_000_000  # Two cycles, for one lost report, then fit into 60 s.
@@ -69,9 +68,8 @@ class SlotGrid:
             key: index % self.colour_count for index, key in enumerate(shuffled)
         }
         self._cycle_report_count = max(REPORT_COUNT, math.ceil(self.owner_count / self.lane_count))
-        row_size_bytes = ROW_SIZE_BYTES * self.lane_count * self.report_count / TURN_COUNT
-        size_bytes = max(MIN_TURN_SIZE_BYTES, round(TURN_BASE_SIZE_BYTES + row_size_bytes))
-        usual_turns = (TURN_COUNT, min(size_bytes, MAX_TURN_SIZE_BYTES))
+        size_bytes = round(TURN_BASE_SIZE_BYTES + OWNER_SIZE_BYTES * self.owner_count)
+        usual_turns = (TURN_COUNT, max(MIN_TURN_SIZE_BYTES, size_bytes))
         # With more repeaters than colours, rows cross too many hops for short turns to carry them.
         short_turns = SHORT_TURNS if len(self.repeaters) <= self.colour_count else ()
         for turns in (usual_turns, *short_turns, usual_turns):

@@ -109,7 +109,7 @@ class TurnScheduler:
         colour_count, checks = self._grid.colour_count, dict(enumerate(usage.sender_checks))
         first_turn = self._grid.count_slots(SlotKind.TURN, slot) - colour_count
         masks = [0, 0]
-        for turn in (each for each in self._sent_turns if each >= first_turn):
+        for turn in (each for each in self._sent_turns if each >= first_turn and checks):
             colour = turn % colour_count
             is_lost = checks.get(colour) != compute_sender_check(self._context.address, turn)
             masks[is_lost] |= 1 << colour
@@ -139,8 +139,10 @@ class TurnScheduler:
         if usages:
             self._mention_count += 1
             claims.append(usages[self._mention_count % len(usages)].claims[0])
-        checks = [0] * self._grid.colour_count
-        for turn, sender in self._list_heard_turns(slot):
+        # Only a peer that can change its colour needs them.
+        is_needed = not (self._is_colour_fixed and self.peers <= self._grid.initial_colours.keys())
+        checks = [0] * self._grid.colour_count * is_needed
+        for turn, sender in self._list_heard_turns(slot) if is_needed else ():
             checks[turn % len(checks)] = compute_sender_check(sender, turn)
         return TurnUsage(tuple(claims), tuple(checks), is_resigning)
 

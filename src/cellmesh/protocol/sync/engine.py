@@ -624,7 +624,7 @@ class Gossip:
         if origin.is_turn:
             if not (is_local := self._is_local_turn(origin.sender)):
                 self.uplink.voucher.note_rows(rows)
-            self.uplink.reporter.relayed_row_count += len(rows)
+            self.uplink.reporter.note_relayed_rows(len(rows))
         else:
             self.uplink.note_rows(rows, frame.slot, now_us)
         new_rows = state.merge_rows(rows, now_us)

@@ -38,7 +38,6 @@ HEADER_SIZE_BITS = 28
 SENDER_COUNT = 6  # Of the relays that a node hears, so many send a set in a lap.
 SENDER_AGE_RANGE_STEPS = (5, 9)  # Over these ages of a set with lags, ever fewer relays send it.
 AGED_SET_RELAY_COUNT = 7
-EPOCH_STEPS = 2
 MAX_PART_COUNT = 16  # Then a reader hears of each owner about once in a step, whatever it costs.
 # Under a duty cycle limit, a relay renews the evidence that it last sent once that has this age,
 RENEWAL_AGE_STEPS = 6
@@ -205,8 +204,6 @@ class Liveness:
         frame_step = body.origin.time_us // LIVENESS_STEP_US
         best_gain, best_choice = MIN_GAIN_PER_BIT, None
         for step in range(max(0, frame_step - MAX_AGE_STEPS + 1), frame_step):
-            if step % EPOCH_STEPS and self.relay_count >= SENDER_COUNT:
-                continue
             set_steps = np.where(steps < step, -1, step)
             gains = self._reader_risks.compute_gains(set_steps, frame_step)
             if gains.sum() <= best_gain * HEADER_SIZE_BITS:

@@ -60,11 +60,12 @@ REQUEST_SHARE = 0.4
 # stream of new radios, each of which lacks all earlier mail, gets only its rate.
 ANSWER_RATE_SHARE = 0.3  # Of each turn.
 ANSWER_CAPACITY_TURNS = 3.0
-MAX_HEADER_COUNT = 8  # Before an answer.
+MAX_HEADER_COUNT = 8  # With an answer.
+PUSHED_HEADER_SHARE = 0.5
 REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pushed records.
 MAX_WHOLE_SHARE = 0.45  # Of a turn. A longer record may be sent in fragments.
 IDLE_SUMMARY_COUNT = 4
-PARALLEL_SUMMARY_SCORE = 16
+PARALLEL_SUMMARY_SCORE = 30
 OWN_RECORD_COUNT = 8  # So many of this node's unacknowledged records are queued at a time.
 
 
@@ -363,9 +364,14 @@ class Relay:
         """A channel's readers wait to learn that the direct messages before it are for others."""
         if message.body is None or is_direct(message.recipient):
             return
+        if not (purpose or self.queue.has_parallel_paths()):
+            return
         ring = self._state.store.rings[message.owner]
         link = next(iter(message.links), None)
         for _ in range(MAX_HEADER_COUNT):
+            # A reader hears a pushed message several times, and mostly lacks only the last header.
+            if not purpose and self._context.rng.random() > PUSHED_HEADER_SHARE:
+                return
             if link not in ring or ring[link].recipient == message.recipient:
                 return
             header = ring[link]._replace(body=None)
@@ -396,9 +402,7 @@ class Relay:
             if body.add_item(update, item_purpose, item_reserve_bits):
                 item.offset = 0
                 self.queue.note_send(item, 1)
-                if isinstance(item.record, Message) and (
-                    item_purpose or self.queue.has_parallel_paths()
-                ):
+                if isinstance(item.record, Message):
                     self._add_headers(body, item.record, item_purpose, item_reserve_bits)
             elif body.count_bits(update) > max_whole_bits and (
                 fragment := self._fragmenter.add_fragment(

@@ -136,7 +136,7 @@ class Summarizer:
     def _postpone_topics(self, topics: Iterable[int], now_us: int) -> None:
         for topic in self._recent_topics_us.keys() & topics:
             settled_us = self._recent_topics_us[topic][0]
-            interval_us = max(self._grid.spread_us // 2, (now_us - settled_us) // 2)
+            interval_us = max(self._grid.spread_us, now_us - settled_us)
             if now_us >= settled_us:
                 self._recent_topics_us[topic] = (settled_us, now_us + interval_us)
 
