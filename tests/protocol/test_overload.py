@@ -62,7 +62,7 @@ def test_owner_is_expiring_in_the_second_half_of_the_gone_timeout(ana, unheard_s
 
 
 def queue_message(sender, relay_count):
-    queue = GossipQueue(sender.grid.round_us, sender.grid.turn_interval_us)
+    queue = GossipQueue(sender.grid)
     queue.set_peers(set(), relay_count)
     queue.push_record(message := sender.send_message("ben", "text"), 0.7, 0, 0)
     return queue, message

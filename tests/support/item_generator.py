@@ -206,7 +206,10 @@ class ItemGenerator:
         if count == 1 and topic >= 0:
             count += self._draw_integer(repair_codec.MAX_RANGE_COUNT - 1)
         hashes = tuple(self._rng.getrandbits(frames.SUMMARY_HASH_BITS) for _ in range(count))
-        return frames.Summary(topic, bounds, hashes)
+        topics = tuple(range(topic, topic + count // (len(bounds) - 1)))
+        if len(topics) > 1 and self._rng.random() < 0.5:
+            topics = (topic, *(self._draw_recipient() for _ in topics[1:]))
+        return frames.Summary(topics, bounds, hashes)
 
     def _draw_filter(self):
         (topic, (end, start)), unit_bits = self._draw_range(2), repair_codec.FILTER_SIZE_UNIT_BITS

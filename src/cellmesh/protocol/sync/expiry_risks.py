@@ -14,7 +14,7 @@ from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, Item, LivenessSet, Rows
 
 # journal/bug-false-gone.md has the measurements behind these.
-UNIT_RISK_AGE_STEPS = 7  # With older evidence, a reader that is cut off soon reports falsely.
+UNIT_RISK_AGE_STEPS = 6  # With older evidence, a reader that is cut off soon reports falsely.
 DOUBLING_STEPS = 1.5
 MAX_AGE_STEPS = 12  # Also stands for no evidence.
 RELAY_MISS_SHARE = 0.35  # Of the next relays. Heartbeats bring them the evidence.

@@ -79,6 +79,10 @@ class Reporter:
         tick_count = self._count_unheard_ticks(now_us) + self._echoed_tick - self._propagated_tick
         return min(tick_count * TICK_US, now_us)
 
+    def is_omitted(self, now_us: int) -> bool:
+        """Return whether the sets of many relays show that a whole report was lost."""
+        return self.has_many_relays and self.count_unheard_cycles(now_us) >= 1
+
     def is_expiring(self, now_us: int) -> bool:
         """Return whether half of the gone timeout has passed without an echo."""
         is_overdue = GONE_TIMEOUT_US // 2 < self.get_unheard_us(now_us) < GONE_TIMEOUT_US

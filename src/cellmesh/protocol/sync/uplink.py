@@ -119,7 +119,7 @@ class Uplink:
                 and (
                     self._has_admitted_requests(now_us)
                     or self._framer.has_lagging_neighbour
-                    or (now_us >= self._retry_us and self._is_unanswered(first_slot))
+                    or (now_us >= self._retry_us and self._is_unanswered(first_slot, now_us))
                     or self._backbone.needs_advertisement(now_us)
                 )
             )
@@ -392,10 +392,11 @@ class Uplink:
             frame.body.add_item(Reservation(self._context.address))
         return frame
 
-    def _is_unanswered(self, slot: int) -> bool:
+    def _is_unanswered(self, slot: int, now_us: int) -> bool:
         """While messages congest the mesh, turns have no room for the echo of most rows."""
         needs_retry = self.reporter.needs_retry() and not self.window.backoff.is_congested(slot)
-        return needs_retry or self._has_receipts()
+        is_omitted = self.reporter.unechoed_row is not None and self.reporter.is_omitted(now_us)
+        return needs_retry or is_omitted or self._has_receipts()
 
     def _has_receipts(self) -> bool:
         return Receipt in map(type, self._state.unacknowledged.values())
@@ -404,7 +405,11 @@ class Uplink:
         """Return whether the neighbours' extra frames leave room. Mail may take more of it."""
         return self._extra_share < MAX_EXTRA_SHARE or (
             self._extra_share < MAX_MAIL_SHARE
-            and (self._has_receipts() or self._has_mail_requests(now_us))
+            and (
+                self._has_receipts()
+                or self._has_mail_requests(now_us)
+                or self.reporter.is_omitted(now_us)
+            )
         )
 
     def _has_token(self, now_us: int, is_mail: bool = False) -> bool:

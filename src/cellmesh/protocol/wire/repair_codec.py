@@ -1,6 +1,7 @@
 """Bit coding of summaries, filters and message requests."""
 
 from collections.abc import Sequence
+from itertools import pairwise
 
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.core.gaps import MissingMessages
@@ -78,7 +79,7 @@ def write_summary(writer: BitWriter, item: Summary, origin: FrameOrigin) -> None
     if len(item.bounds) == 2:
         writer.write_unsigned(len(item.hashes) - 1)
     _write_range(writer, item.topics[0], item.bounds, origin)
-    is_block = item.topics[-1] - item.topics[0] < len(item.topics)
+    is_block = all(later == topic + 1 for topic, later in pairwise(item.topics))
     if len(item.topics) > 1 and not writer.write_flag(is_block):
         for topic in item.topics[1:]:
             write_recipient(writer, topic)
