@@ -245,3 +245,18 @@ def test_acknowledged_message_that_no_node_holds_is_lost(history, excuse):
     else:
         history.evict(1, 30, message)
     assert count_violations(history) == ({} if excuse else {"acknowledged_write_lost": 1})
+
+
+@pytest.mark.parametrize(
+    ("case", "is_lost"), [("wipe", False), ("restart", True), ("acknowledged", True)]
+)
+def test_message_without_a_body_is_excused_only_if_destroyed_unacknowledged(history, case, is_lost):
+    """It waits for its recipient's key, so the history has no record of it."""
+    history.deliver(1, 9, history.send(0, 8, "node-1"))
+    waiting = history.send(0, 10, "node-1", is_synced=False)
+    if case == "acknowledged":
+        history.hold(2, 12, waiting)
+        history.acknowledge(12, waiting)
+    history.restart(0, 20, None if case == "restart" else "wipe")
+    history.deliver(1, 31, history.send(0, 30, "node-1"))
+    assert ("loss_without_gap_notice" in count_violations(history)) is is_lost

@@ -198,9 +198,15 @@ def _is_destroyed(run: Run, message: Message) -> bool:
         return False
     if message.is_refused or message.sender in message.lost_disks:
         return True
+    if message.sender in message.holdings:
+        return False
     stopped_us = run.lifecycle.active.find_ends(message.sender, message.sent_us)
-    is_interrupted = bool(stopped_us <= message.sent_us + MAX_SEND_DURATION_US)
-    return is_interrupted and message.sender not in message.holdings
+    if stopped_us <= message.sent_us + MAX_SEND_DURATION_US:
+        return True
+    # A message that waits for its recipient's key has no body, so no record names it.
+    return not message.holdings and not run.disks.is_inherited(
+        message.sender, message.sent_us, run.history.end_us
+    )
 
 
 def _is_finally_connected_to_holder(run: Run, message: Message, reader: int) -> bool:
