@@ -196,3 +196,19 @@ def test_message_expires_only_after_a_full_ring(history, later_count, expected):
     history.record(0, 14, "expiry", message)
     summary = history.check().summary
     assert (summary["safety_violation_counts"], summary["expired_message_count"]) == (expected, 1)
+
+
+@pytest.mark.parametrize(("last_number", "is_early"), [(128, True), (129, False)])
+@pytest.mark.parametrize("has_interrupted_send", [False, True])
+def test_messages_without_a_body_fill_the_ring_across_a_restart(
+    history, has_interrupted_send, last_number, is_early
+):
+    """A send that a crash interrupts leaves its number to the next one, and is not in the ring."""
+    first, *_ = (history.send(0, 10, is_synced=False, number=number) for number in range(1, 51))
+    if has_interrupted_send:
+        history.send(0, 11, is_synced=False, number=51)
+    history.restart(0, 11.005)
+    for number in range(51, last_number + 1):
+        history.send(0, 13, number=number)
+    history.record(0, 14, "expiry", first)
+    assert ("message_expired_early" in count_violations(history)) is is_early

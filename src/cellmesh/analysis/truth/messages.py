@@ -4,7 +4,7 @@ import copy
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field, fields
-from itertools import groupby
+from itertools import groupby, zip_longest
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -134,10 +134,17 @@ class MessageLedger:
             if (message := self.find_message(event)) and message.sender == event.node:
                 message.acknowledged_us = min(message.acknowledged_us, event.time_us)
         for sender, messages in groupby(self.messages, attrgetter("sender")):
-            stored = [message for message in messages if sender in message.holdings]
+            accepted = [message for message in messages if not message.is_refused]
+            # A message that waits for its recipient's key has no body to store, but fills the ring.
+            # The next send proves that, if it continues the numbers.
+            stored = [
+                message
+                for message, following in zip_longest(accepted, accepted[1:])
+                if sender in message.holdings
+                or (following is not None and following.number == message.number + 1)
+            ]
             for message, successor in zip(stored, stored[RING_SIZE:], strict=False):
                 message.ring_exit_us = successor.sent_us
-        # A message that waits for its recipient's key has no body to store, but fills the ring.
         for (sender, session_id, number), message in self.by_key.items():
             if later := self.by_key.get((sender, session_id, number + RING_SIZE)):
                 message.ring_exit_us = min(message.ring_exit_us, later.sent_us)
