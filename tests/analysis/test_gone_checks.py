@@ -217,3 +217,17 @@ def test_shutdown_must_be_reported_by_a_reader_that_is_catching_up(history, gone
     history.record(2, 601, "owner_gone", 0)
     history.record(1, gone_s, "owner_gone", 0)
     assert list_kinds(history) == expected
+
+
+@pytest.mark.parametrize(("is_adopted", "expected"), [(True, []), (False, ["false_gone"])])
+def test_version_that_a_wiped_owner_adopts_does_not_show_its_next_boot(
+    history, is_adopted, expected
+):
+    history.has_opaque_versions = True
+    last = history.write(0, 590, "leaving")
+    history.apply(0, 600, "shutdown", "stop", "wipe")
+    history.boot(0, 610)
+    copy = history.store_copy(611, last, last) if is_adopted else history.write(0, 611, "back")
+    history.show(1, 612, copy)
+    history.record(1, 620, "owner_gone", 0)
+    assert list_kinds(history) == expected

@@ -176,7 +176,9 @@ class GoneChecker:
             if shutdown.time_us <= time_us <= shutdown.time_us + LATEST_GONE_US:
                 window = np.array([[owner], [shutdown.next_boot_us], [time_us]])
                 ranks = view.find_runs(*window).ranks
-                is_new = versions.stored_us[ranks] >= shutdown.next_boot_us
+                # A version that a wiped owner has adopted is no sign of its next boot.
+                written_us = versions.stored_us[versions.first_store_ranks[ranks]]
+                is_new = written_us >= shutdown.next_boot_us
                 if not (is_new & ~versions.is_missing[ranks]).any():
                     return True
         return False
