@@ -12,7 +12,7 @@ from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT, TurnScheduler
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
 from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
-from cellmesh.protocol.core.records import END, FORK, ROW_KINDS, SITE, Cell, is_newer_cell
+from cellmesh.protocol.core.records import FORK, ROW_KINDS, SITE, Cell, is_newer_cell
 from cellmesh.protocol.core.rows import TICK_US, Row
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame, Framer, OutgoingFrame
@@ -176,14 +176,14 @@ class Gossip:
 
     def _receive_items(self, frame: Frame, margin_db: float, now_us: int) -> None:
         reception = self._note_sender(frame, margin_db, now_us)
+        # Any item may complete a shutdown notice from an earlier boot of the sender.
+        sent_us = self.grid.get_start_us(frame.slot) - self._clock.offset_us
+        self._state.note_alive((frame.origin.sender,), sent_us, now_us)
         # A reset notice precedes the message that has revealed the fork.
         for item in sorted(frame.items, key=lambda each: not _has_cell(each, FORK)):
             if isinstance(item, Rows):
                 self._receive_rows(item.rows, frame, reception, now_us)
             elif isinstance(item, Update):
-                if _has_cell(item, END):  # It may be the sender's own, from an earlier boot.
-                    sent_us = self.grid.get_start_us(frame.slot) - self._clock.offset_us
-                    self._state.note_alive((frame.origin.sender,), sent_us, now_us)
                 self._records.receive_update(item, reception, now_us)
             elif isinstance(item, Summary):
                 self._repair.receive_summary(item, reception, now_us)
