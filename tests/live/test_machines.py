@@ -11,6 +11,7 @@ from click.testing import CliRunner
 
 from audit.attach import attach_command
 from cellmesh.client import NodeClient, UnavailableError
+from cellmesh.simulation.forking import set_parent_death_signal
 from tests.support.live_mesh import (
     TIMEOUT_S,
     LiveMesh,
@@ -36,7 +37,9 @@ def get_address(mesh):
 @contextlib.contextmanager
 def start_host(mesh, directory, share=1):
     arguments = (get_address(mesh), "--data-directory", directory, "--share", share)
-    with start_cellmesh("host", *arguments, stderr=subprocess.PIPE) as process:
+    # A stopped host in pytest's process group would get SIGCONT when that group is orphaned.
+    options = {"process_group": 0, "preexec_fn": set_parent_death_signal}
+    with start_cellmesh("host", *arguments, stderr=subprocess.PIPE, **options) as process:
         try:
             yield process
         finally:

@@ -5,6 +5,7 @@ import json
 import math
 import socket
 import threading
+import time
 
 import pytest
 
@@ -44,8 +45,9 @@ def open_raw_socket(mesh):
 
 
 def read_until(subscription, is_expected):
+    deadline_s = time.monotonic() + TIMEOUT_S
     while not is_expected(change := subscription.read_change(TIMEOUT_S)):
-        assert change is not None
+        assert time.monotonic() < deadline_s, f"no expected change within timeout_s={TIMEOUT_S}"
     return change
 
 

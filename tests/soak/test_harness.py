@@ -14,6 +14,7 @@ from cellmesh.analysis.history.schema import EventType
 from cellmesh.cli.main import main
 from cellmesh.cli.soak import iterate_seeds
 from cellmesh.node.protocols import get_node_factory
+from cellmesh.node.writes import StatusWrite
 from cellmesh.scenario.generator import GeneratorSettings, generate_scenario
 from cellmesh.scenario.model import Action
 from cellmesh.simulation.setup import RunSetup
@@ -27,6 +28,7 @@ from cellmesh.soak.case import (
     create_case,
     draw_size_class,
 )
+from cellmesh.soak.context import FaultContext
 from cellmesh.soak.convergence import check_convergence
 from cellmesh.soak.execution import run_case
 from cellmesh.soak.findings import Finding
@@ -163,3 +165,15 @@ def test_convergence_limit_is_the_same_at_every_size(tmp_path, node_count):
     result.summary["quiet_periods"][-1]["convergence_s"] = 121
     findings = check_convergence(result, mesh.provisionings[0].network.radio, tmp_path)
     assert [finding.kind for finding in findings] == ["slow_convergence"]
+
+
+def test_corrupt_frame_is_skipped_if_a_running_sync_stops_its_receiver():
+    mesh = Simulation(RunSetup(create_flood_case().scenario))
+    context = FaultContext(mesh, 1500)
+    mesh.advance(200)
+    for node in range(len(context.nodes)):
+        mesh.get_store(node).is_full = True
+        mesh.get_host(node).write(mesh.now_us, StatusWrite("unsynced"))
+        assert mesh.get_host(node).is_syncing
+    list(ALL_SCRIPTS["inject_corrupt_frames"](context, random.Random(1)))
+    assert not context.has_injected_frames

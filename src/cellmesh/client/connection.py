@@ -1,5 +1,6 @@
 """One JSON-lines connection to a Unix socket."""
 
+import math
 import socket
 import threading
 import time
@@ -13,6 +14,8 @@ from cellmesh.client.requests import MAX_REQUEST_SIZE_BYTES, Request, Response
 from cellmesh.errors import InputError
 
 _RECEIVE_SIZE_BYTES = 256 * 1024
+# Python runs the handler of a signal that arrives just before a system call only after that call.
+_MAX_RECEIVE_WAIT_S = 0.5
 
 
 class ApiError(InputError):
@@ -80,16 +83,17 @@ class Connection:
 
     def read_line(self, timeout_s: float | None) -> bytearray | None:
         """Return None at the timeout."""
-        start_s = time.monotonic()
+        deadline_s = math.inf if timeout_s is None else time.monotonic() + timeout_s
         searched_size_bytes = 0
         while (end_index := self._buffer.find(b"\n", searched_size_bytes)) < 0:
             searched_size_bytes = len(self._buffer)
+            remaining_s = max(0, deadline_s - time.monotonic())
             try:
-                self.socket.settimeout(
-                    None if timeout_s is None else max(0, start_s + timeout_s - time.monotonic())
-                )
+                self.socket.settimeout(min(remaining_s, _MAX_RECEIVE_WAIT_S))
                 chunk = self.socket.recv(_RECEIVE_SIZE_BYTES)
             except (TimeoutError, BlockingIOError):
+                if remaining_s > _MAX_RECEIVE_WAIT_S:
+                    continue
                 return None
             except OSError as error:
                 raise self._create_disconnection_error() from error

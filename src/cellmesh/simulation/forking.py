@@ -62,6 +62,12 @@ def disable_wakeup_preemption() -> None:
             os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
 
 
+def set_parent_death_signal() -> None:
+    """On Linux, have the kernel kill this process when the thread that forked it ends."""
+    if sys.platform == "linux":
+        _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
 def fork_process(run: Callable[[], object], kept_descriptors: Collection[int] = ()) -> int:
     """Call `run` in a child process, and return its process id.
 
@@ -109,8 +115,7 @@ def _run_child(
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         signal.pthread_sigmask(signal.SIG_SETMASK, ())
-        if sys.platform == "linux":
-            _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        set_parent_death_signal()
         if os.getppid() == parent_id:
             first_descriptor = _FIRST_INHERITED_DESCRIPTOR
             for descriptor in sorted(kept_descriptors):

@@ -2,6 +2,7 @@
 
 import random
 
+from cellmesh.node.host import NodeUnavailableError
 from cellmesh.soak.context import FaultContext, Script, draw_log_uniform
 from cellmesh.soak.findings import Finding
 
@@ -34,7 +35,10 @@ def inject_corrupt_frames(context: FaultContext, rng: random.Random) -> Script:
         payload = corrupt_payload(rng, *payloads)
         if payload in payloads:
             continue
-        owners = simulation.list_owners(receiver)
+        try:
+            owners = simulation.list_owners(receiver)
+        except NodeUnavailableError:  # A disk fault stopped the node during its running sync.
+            continue
         context.inject_frame(receiver, payload, f"corrupt frame {payload.hex()}")
         if simulation.list_owners(receiver) != owners:
             context.findings.append(Finding("corrupt_frame_effect", context.trace[-1]))
