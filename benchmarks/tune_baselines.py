@@ -17,6 +17,7 @@ from cellmesh.scenario.editing import truncate_scenario
 from cellmesh.scenario.generator import GeneratorSettings, generate_scenario
 from cellmesh.scenario.loading import load_scenario
 from cellmesh.scenario.model import NodeKind
+from cellmesh.sweep.executor import open_executor
 
 # The first value of each option is the starting point.
 SHARED_VALUES = {
@@ -74,8 +75,9 @@ def measure_settings(protocol, settings_by_name, scenarios, job_count):
         variant = Variant(protocol, name, options, router_count)
         cases += [Case(scenario, variant) for scenario in scenarios]
     results = defaultdict(list)
-    for result in run_cases(cases, job_count):
-        results[result.case.variant.name].append(result)
+    with open_executor(job_count) as executor:
+        for result in run_cases(cases, executor):
+            results[result.case.variant.name].append(result)
     figures = {}
     for name in settings_by_name:
         on_time_ratio = statistics.fmean(result.on_time_ratio for result in results[name])

@@ -17,7 +17,7 @@ Neither condition holds. On 14 machines of 8 cores, in about an hour, the last s
 1, 5 and 8 false ones. An earlier version had 24 on `implosion`, so that scenario is near the limit too.
 
 On 1,000 seeds of the default size classes, the previous protocol failed 129 and gave 4 wrong answers. The new one, before its last fixes, failed 129 and gave 11.
-One more seed, 310007, stopped the search itself with `NodeUnavailableError`; it was not traced.
+One more seed, 310007, raised `NodeUnavailableError` [in a fault script](bug-signal-tests.md).
 
 ## Causes
 

@@ -20,6 +20,7 @@ from cellmesh.scenario.generator import GeneratorSettings
 from cellmesh.scenario.geometry import METRES_PER_DEGREE
 from cellmesh.scenario.loading import load_scenario
 from cellmesh.scenario.model import ChannelConfig, Node, NodeKind, Scenario, Settings
+from cellmesh.sweep.executor import open_executor
 
 
 def create_result(case, on_time_ratio, p95_s, max_s=None):
@@ -41,7 +42,7 @@ def search_capacity(monkeypatch, figures, is_eager=False):
     """`figures` maps a variant to the arguments of `create_result` at 2, 3, 4 and more radios."""
     run_sizes = set()
 
-    def look_up_cases(cases, job_count):
+    def look_up_cases(cases, executor):
         for case in reversed(list(cases)) if is_eager else cases:
             radio_count = len(case.scenario.nodes) - 1
             run_sizes.add(radio_count)
@@ -56,7 +57,7 @@ def search_capacity(monkeypatch, figures, is_eager=False):
     search = capacity.CapacitySearch(
         variants, generate_valleys(GeneratorSettings(), radio_counts, [1, 2])
     )
-    return search.measure_curves(1, lambda result: None), run_sizes
+    return search.measure_curves(None, lambda result: None), run_sizes
 
 
 def test_one_variant_must_meet_both_limits(monkeypatch):
@@ -159,8 +160,11 @@ def test_router_names_survive_the_options():
 
 def test_failed_case_is_named():
     case = Case(create_line_scenario(), Variant("flood", "typo", {"hop_limt": "3"}))
-    with pytest.raises(InputError, match=r"flood \(typo\) on line, seed 1: .*hop_limt"):
-        list(run_cases([case], 1))
+    with (
+        pytest.raises(InputError, match=r"flood \(typo\) on line, seed 1: .*hop_limt"),
+        open_executor(1) as executor,
+    ):
+        list(run_cases([case], executor))
 
 
 def test_broken_promise_is_named_and_fails_the_command(tmp_path):

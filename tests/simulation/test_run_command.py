@@ -67,8 +67,8 @@ def wait_until(condition):
 
 
 def list_children(process):
-    path = Path(f"/proc/{process.pid}/task/{process.pid}/children")
-    return [int(word) for word in path.read_text().split()]
+    paths = Path(f"/proc/{process.pid}/task").glob("*/children")
+    return [int(word) for path in paths for word in path.read_text().split()]
 
 
 def is_running(process_id):

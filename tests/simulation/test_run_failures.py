@@ -121,22 +121,28 @@ def test_failure_is_not_a_broken_promise(
 
 @needs_proc
 @pytest.mark.parametrize(
-    ("victim", "signal_number", "expected_status"),
+    ("kills_worker", "signal_number", "expected_status"),
     [
-        ("parent", signal.SIGTERM, 130),
-        ("parent", signal.SIGKILL, -signal.SIGKILL),
-        ("worker", signal.SIGKILL, 3),
+        (False, signal.SIGTERM, 130),
+        (False, signal.SIGKILL, -signal.SIGKILL),
+        (True, signal.SIGTERM, 130),
     ],
 )
-def test_soak_leaves_no_process(start_command, tmp_path, victim, signal_number, expected_status):
+def test_soak_leaves_no_process(
+    start_command, tmp_path, kills_worker, signal_number, expected_status
+):
     process = start_command("soak", "--jobs", "2", "--sizes", "tiny", "--max-failures", "0")
-    wait_until(lambda: len(list(tmp_path.glob("cellmesh-soak-*"))) >= 2)
-    child_ids = list_children(process)  # The resource tracker, then the workers.
+    wait_until(lambda: len(list(tmp_path.glob("cellmesh-*/cellmesh-soak-*"))) >= 2)
+    child_ids = list_children(process)
     try:
-        os.kill(process.pid if victim == "parent" else child_ids[-1], signal_number)
+        if kills_worker:
+            os.kill(child_ids[-1], signal.SIGKILL)
+            wait_until(lambda: set(list_children(process)) - set(child_ids))
+            child_ids += list_children(process)
+        process.send_signal(signal_number)
         assert process.wait(TIMEOUT_S) == expected_status
         wait_until(lambda: not any(map(is_running, child_ids)))
     finally:
         for child_id in filter(is_running, child_ids):
             os.kill(child_id, signal.SIGKILL)
-    assert expected_status < 0 or not list(tmp_path.glob("cellmesh-soak-*"))
+    assert expected_status < 0 or not list(tmp_path.glob("cellmesh-*"))

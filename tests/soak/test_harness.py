@@ -102,7 +102,7 @@ def test_reduction_keeps_only_the_faults_that_the_failure_needs(monkeypatch):
 
     monkeypatch.setattr(search, "create_case", lambda seed: create_flood_case(*FAULT_SCRIPTS))
     monkeypatch.setattr(search, "run_case", fail_with_two_faults)
-    (outcome,) = search.search_cases([search.CaseKey(7)], job_count=1, should_reduce=True)
+    outcome = search.evaluate_and_reduce(search.CaseKey(7), should_reduce=True)
     assert outcome.key.format_replay_command() == "cellmesh soak --seed 7 --faults 2,5"
 
 

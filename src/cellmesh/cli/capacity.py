@@ -9,6 +9,7 @@ from click.core import ParameterSource
 from cellmesh.cli import experiment
 from cellmesh.cli.run_output import exit_on_run_failure, output_option
 from cellmesh.cli.scenario_options import load_edited_scenario, without_option
+from cellmesh.cli.sweep_options import add_sweep_options
 from cellmesh.cli.terminal import escape_text, format_table
 from cellmesh.errors import InputError
 from cellmesh.node.protocols import DEFAULT_PROTOCOL
@@ -56,7 +57,7 @@ DEFAULT_RADIO_COUNTS = (
     metavar="SECONDS",
     help=f"[default: that of SCENARIO, or {Settings().duration_s}]",
 )
-@experiment.jobs_option
+@add_sweep_options
 @click.pass_context
 @exit_on_run_failure()
 def capacity_command(
@@ -71,6 +72,7 @@ def capacity_command(
     name_lists: tuple[str, ...],
     duration_s: float | None,
     job_count: int | None,
+    scheduler: str | None,
 ) -> None:
     """Find the most radios or messages that a mesh serves.
 
@@ -88,7 +90,6 @@ def capacity_command(
     from cellmesh.planning.charts import draw_capacity
     from cellmesh.planning.tables import list_capacity_conclusions, list_capacity_rows
     from cellmesh.planning.variants import list_capacity_variants
-    from cellmesh.simulation.runner import count_usable_cores
 
     if scenario_source is None:
         if radio_factors or message_factors or name_lists:
@@ -106,8 +107,9 @@ def capacity_command(
         series = derive_series(scenario, radio_factors, message_factors, seeds)
         name = escape_text(scenario.name)
     search = CapacitySearch({each: list_capacity_variants(each) for each in protocols}, series)
-    with experiment.open_experiment(output_directory, "capacity") as directory:
-        curves = search.measure_curves(job_count or count_usable_cores(), experiment.print_progress)
+    sweep = experiment.open_experiment(output_directory, "capacity", job_count, scheduler)
+    with sweep as (directory, executor):
+        curves = search.measure_curves(executor, experiment.print_progress)
         results = [result for curve in curves for result in curve.results]
         write_results(
             directory / experiment.RESULTS_FILE_NAME,

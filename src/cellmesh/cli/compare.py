@@ -15,6 +15,7 @@ from cellmesh.cli.scenario_options import (
     seed_option,
     without_option,
 )
+from cellmesh.cli.sweep_options import add_sweep_options
 from cellmesh.cli.terminal import escape_text, format_table
 from cellmesh.errors import InputError
 from cellmesh.node.protocols import DEFAULT_PROTOCOL
@@ -22,6 +23,7 @@ from cellmesh.scenario.model import Scenario
 
 if TYPE_CHECKING:
     from cellmesh.planning.plans import Plan
+    from cellmesh.sweep.executor import Executor
 
 
 @click.command("compare")
@@ -54,7 +56,7 @@ if TYPE_CHECKING:
 )
 @without_option
 @duration_option
-@experiment.jobs_option
+@add_sweep_options
 @exit_on_run_failure()
 def compare_command(
     scenario_source: str | None,
@@ -69,6 +71,7 @@ def compare_command(
     name_lists: tuple[str, ...],
     duration_s: float | None,
     job_count: int | None,
+    scheduler: str | None,
 ) -> None:
     """Compare protocols, or plans, on a scenario.
 
@@ -84,9 +87,11 @@ def compare_command(
     from cellmesh.planning.comparison import measure_variants, select_rows
     from cellmesh.planning.tables import list_comparison_conclusions, list_comparison_rows
     from cellmesh.planning.variants import select_comparison_variants
-    from cellmesh.simulation.runner import count_usable_cores
 
     scenario = load_edited_scenario(scenario_source, seed, name_lists, duration_s)
+    sweep = experiment.open_experiment(
+        output_directory, f"compare-{scenario.name}", job_count, scheduler
+    )
     if seeds or preset_names or failed_name_lists or alternative_sources:
         get_source = click.get_current_context().get_parameter_source
         if get_source("protocols") is not ParameterSource.DEFAULT or variant_names:
@@ -94,12 +99,12 @@ def compare_command(
         if seed is not None:
             raise InputError("plans are compared over --seeds; omit --seed")
         plans = _list_plans(scenario, failed_name_lists, alternative_sources, duration_s)
-        _compare_plans(plans, preset_names, seeds or [1, 2, 3], output_directory, job_count)
+        with sweep as (directory, executor):
+            _compare_plans(plans, preset_names, seeds or [1, 2, 3], directory, executor)
         return
     variants = select_comparison_variants(protocols, scenario, variant_names)
-    with experiment.open_experiment(output_directory, f"compare-{scenario.name}") as directory:
-        job_count = job_count or count_usable_cores()
-        results = measure_variants(scenario, variants, job_count, experiment.print_progress)
+    with sweep as (directory, executor):
+        results = measure_variants(scenario, variants, executor, experiment.print_progress)
         write_results(directory / experiment.RESULTS_FILE_NAME, results)
 
         rows = select_rows(results)
@@ -135,30 +140,27 @@ def _compare_plans(
     plans: list["Plan"],
     preset_names: list[str],
     seeds: list[int],
-    output_directory: Path | None,
-    job_count: int | None,
+    directory: Path,
+    executor: "Executor",
 ) -> None:
     from cellmesh.planning import plans as planning
     from cellmesh.planning.cases import write_results
     from cellmesh.scenario.ground import describe_ground
-    from cellmesh.simulation.runner import count_usable_cores
 
     scenario = plans[0].scenario
     plans = [
         each for plan in plans for each in (plan, *planning.list_preset_plans(plan, preset_names))
     ]
-    with experiment.open_experiment(output_directory, f"compare-{scenario.name}") as directory:
-        job_count = job_count or count_usable_cores()
-        outcomes = planning.measure_plans(
-            plans, DEFAULT_PROTOCOL, seeds, job_count, experiment.print_progress
-        )
-        results = [result for outcome in outcomes for result in outcome.results]
-        write_results(directory / experiment.RESULTS_FILE_NAME, results)
-        title = (
-            f"{scenario.name}, on {describe_ground(scenario)}: {scenario.settings.duration_s:g} s, "
-            f"ranges over seeds {','.join(map(str, seeds))}"
-        )
-        rows = [list(map(escape_text, row)) for row in planning.list_plan_rows(outcomes)]
-        conclusions = map(escape_text, planning.list_plan_conclusions(outcomes))
-        text = "\n".join([escape_text(title), format_table(rows), *conclusions])
-        experiment.finish_experiment(directory, text, results, "Table, and each run's summary")
+    outcomes = planning.measure_plans(
+        plans, DEFAULT_PROTOCOL, seeds, executor, experiment.print_progress
+    )
+    results = [result for outcome in outcomes for result in outcome.results]
+    write_results(directory / experiment.RESULTS_FILE_NAME, results)
+    title = (
+        f"{scenario.name}, on {describe_ground(scenario)}: {scenario.settings.duration_s:g} s, "
+        f"ranges over seeds {','.join(map(str, seeds))}"
+    )
+    rows = [list(map(escape_text, row)) for row in planning.list_plan_rows(outcomes)]
+    conclusions = map(escape_text, planning.list_plan_conclusions(outcomes))
+    text = "\n".join([escape_text(title), format_table(rows), *conclusions])
+    experiment.finish_experiment(directory, text, results, "Table, and each run's summary")

@@ -18,6 +18,7 @@ from cellmesh.scenario.presets import resolve_preset_name
 
 if TYPE_CHECKING:
     from cellmesh.planning.cases import CaseResult
+    from cellmesh.sweep.executor import Executor
 
 TABLE_FILE_NAME = "table.txt"
 CHART_FILE_NAME = "chart.png"
@@ -77,19 +78,20 @@ preset_option = click.option(
     metavar="NAME[,NAME]",
     help="Also try these modem presets, such as LongFast.",
 )
-jobs_option = click.option(
-    "--jobs", "job_count", type=click.IntRange(1, 1024), help="Parallel runs.  [default: all cores]"
-)
 
 
 @contextlib.contextmanager
-def open_experiment(output_directory: Path | None, default_name: str) -> Iterator[Path]:
-    """Yield an empty output directory."""
+def open_experiment(
+    output_directory: Path | None, default_name: str, job_count: int | None, scheduler: str | None
+) -> Iterator[tuple[Path, "Executor"]]:
+    """Yield an empty output directory. While it stays empty, the same command can resume."""
     from cellmesh.simulation.output import create_empty_directory
+    from cellmesh.sweep.executor import open_executor
 
     with select_output_directory(output_directory, default_name) as directory:
         create_empty_directory(directory)
-        yield directory
+        with open_executor(job_count, scheduler) as executor:
+            yield directory, executor
 
 
 def add_missing_messages(scenario: Scenario) -> Scenario:

@@ -6,7 +6,6 @@ import signal
 import sys
 import traceback
 from collections.abc import Iterator
-from concurrent.futures import BrokenExecutor
 from pathlib import Path
 
 import click
@@ -54,7 +53,7 @@ def exit_on_run_failure() -> Iterator[None]:
         from cellmesh.analysis.parallel import WorkerExitError
         from cellmesh.simulation.scheduler import SimulationError
 
-        if isinstance(error, SimulationError | WorkerExitError | BrokenExecutor | OSError):
+        if isinstance(error, SimulationError | WorkerExitError | OSError):
             _print_failure(f"error: {error}", error)
         else:
             print_error(traceback.format_exc().rstrip())

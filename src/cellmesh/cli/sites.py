@@ -10,6 +10,7 @@ import click
 from cellmesh.cli import experiment
 from cellmesh.cli.run_output import exit_on_run_failure, output_option
 from cellmesh.cli.scenario_options import duration_option, load_edited_scenario, without_option
+from cellmesh.cli.sweep_options import add_sweep_options
 from cellmesh.cli.terminal import escape_text, format_table
 from cellmesh.errors import InputError
 from cellmesh.node.protocols import DEFAULT_PROTOCOL
@@ -55,7 +56,7 @@ DEFAULT_ANTENNA_HEIGHT_M = DEFAULT_ANTENNA_HEIGHTS_M[NodeKind.REPEATER]
 @output_option
 @without_option
 @duration_option
-@experiment.jobs_option
+@add_sweep_options
 @exit_on_run_failure()
 def sites_command(
     scenario_source: str,
@@ -69,6 +70,7 @@ def sites_command(
     name_lists: tuple[str, ...],
     duration_s: float | None,
     job_count: int | None,
+    scheduler: str | None,
 ) -> None:
     """Propose sites for more repeaters.
 
@@ -90,7 +92,6 @@ def sites_command(
     from cellmesh.planning.site_candidates import iterate_site_names
     from cellmesh.planning.sites import add_sites, measure_shortfalls, select_sites
     from cellmesh.scenario.ground import describe_ground, describe_ground_caveat
-    from cellmesh.simulation.runner import count_usable_cores
 
     if skips_traffic and preset_names:
         raise InputError("--preset is judged by traffic, so it excludes --no-traffic")
@@ -100,7 +101,9 @@ def sites_command(
     candidates = _list_candidates(scenario, candidates_path, antenna_height_m)
     if not skips_traffic:
         scenario = experiment.add_missing_messages(scenario)
-    with experiment.open_experiment(output_directory, f"sites-{scenario.name}") as directory:
+    with experiment.open_experiment(
+        output_directory, f"sites-{scenario.name}", job_count, scheduler
+    ) as (directory, executor):
         click.echo(f"Ranking {len(candidates)} candidates", err=True)
         sites, single_gains = select_sites(scenario, candidates, site_count)
         if not candidates_path:
@@ -119,7 +122,6 @@ def sites_command(
             )
         title = f"Repeater sites for {scenario.name}, on {describe_ground(scenario)}"
         improved = add_sites(scenario, sites)
-        _write_scenario_and_map(directory, escape_text(title), improved)
         outcomes = []
         if not skips_traffic:
             plans = [Plan("now", scenario)]
@@ -127,9 +129,8 @@ def sites_command(
                 plans.append(Plan(f"with {len(sites)} more", improved))
             plans += list_preset_plans(plans[-1], preset_names)
             click.echo(f"Verifying with {len(plans) * len(seeds)} runs", err=True)
-            job_count = job_count or count_usable_cores()
             outcomes = measure_plans(
-                plans, DEFAULT_PROTOCOL, seeds, job_count, experiment.print_progress
+                plans, DEFAULT_PROTOCOL, seeds, executor, experiment.print_progress
             )
             sections.append(
                 site_report.Section(
@@ -138,6 +139,7 @@ def sites_command(
                     list_plan_conclusions(outcomes),
                 )
             )
+        _write_scenario_and_map(directory, escape_text(title), improved)
         results = [result for outcome in outcomes for result in outcome.results]
         write_results(
             directory / experiment.RESULTS_FILE_NAME,

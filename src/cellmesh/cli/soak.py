@@ -1,6 +1,5 @@
 """`cellmesh soak`: the seeded fault search."""
 
-import contextlib
 import itertools
 from collections import Counter
 from collections.abc import Iterable, Iterator
@@ -10,6 +9,7 @@ from typing import TYPE_CHECKING
 import click
 
 from cellmesh.cli.run_output import exit_on_run_failure
+from cellmesh.cli.sweep_options import add_sweep_options
 from cellmesh.errors import InputError
 from cellmesh.scenario.limits import MAX_SEED
 
@@ -89,7 +89,7 @@ def report_outcomes(
 )
 @click.option("--protocol", help="[default: cells]")
 @click.option("--sizes", metavar="NAME,NAME", help="Skip the seeds of all other size classes.")
-@click.option("--jobs", "job_count", type=click.IntRange(1), help="[default: all cores]")
+@add_sweep_options
 @click.option(
     "--max-failures",
     "max_failure_count",
@@ -113,6 +113,7 @@ def soak_command(
     protocol: str | None,
     sizes: str | None,
     job_count: int | None,
+    scheduler: str | None,
     max_failure_count: int,
     should_reduce: bool,
     faults: str | None,
@@ -124,8 +125,8 @@ def soak_command(
     SIGTERM.
     """
     from cellmesh.node.protocols import get_node_factory
-    from cellmesh.simulation.runner import count_usable_cores
-    from cellmesh.soak.search import CaseKey, evaluate_case, search_cases
+    from cellmesh.soak.search import CaseKey, evaluate_and_reduce, evaluate_case, search_cases
+    from cellmesh.sweep.executor import open_executor
 
     if protocol is not None:
         get_node_factory(protocol)
@@ -138,14 +139,16 @@ def soak_command(
         fault_numbers = parse_fault_numbers(faults, len(CaseKey(first_seed).create_case().faults))
     seeds = itertools.islice(iterate_seeds(first_seed, sizes), seed_count)
     keys = (CaseKey(each, protocol, fault_numbers) for each in seeds)
-    job_count = min(job_count or count_usable_cores(), seed_count)
-    if output_directory is not None and not should_reduce:
+    if output_directory is not None:
+        if scheduler is not None:
+            raise InputError("--output keeps a run of this machine, so it excludes --scheduler")
+        if should_reduce:
+            keys = (evaluate_and_reduce(key, should_reduce).key for key in keys)
         outcomes = (evaluate_case(key, output_directory) for key in keys)
-    elif output_directory is not None:
-        outcomes = (evaluate_case(o.key, output_directory) for o in search_cases(keys, 1, True))
-    else:
-        outcomes = search_cases(keys, job_count, should_reduce)
-    with contextlib.closing(outcomes):
         failure_count = report_outcomes(outcomes, seed_count, max_failure_count)
+    else:
+        with open_executor(job_count, scheduler) as executor:
+            searched_outcomes = search_cases(keys, executor, should_reduce)
+            failure_count = report_outcomes(searched_outcomes, seed_count, max_failure_count)
     if failure_count:
         raise SystemExit(FAILURE_EXIT_STATUS)

@@ -16,10 +16,10 @@ from cellmesh.live.api_server import MAX_CONNECTION_COUNT
 from cellmesh.live.clock import MeshClock
 from cellmesh.live.link import Link
 from cellmesh.live.messages import Assignment, Dismiss, Join, Message, Ping, Pong
-from cellmesh.live.program_version import compute_program_version
 from cellmesh.live.wall_clock import RENEWAL_INTERVAL_S, WallClock
 from cellmesh.node.protocols import get_node_factory
 from cellmesh.simulation.forking import raise_open_file_limit
+from cellmesh.simulation.program_version import compute_program_version
 from cellmesh.simulation.transport import (
     HANDSHAKE_TIMEOUT_S,
     Address,

@@ -14,9 +14,9 @@ from cellmesh.live.clock import MeshClock
 from cellmesh.live.link import Link
 from cellmesh.live.messages import Assignment, Dismiss, Join, Message, Ping, Pong
 from cellmesh.live.player import log_action_errors
-from cellmesh.live.program_version import compute_program_version
 from cellmesh.live.remote_agent import RECONNECT_DELAY_S
 from cellmesh.live.router import AgentSession, Router
+from cellmesh.simulation.program_version import compute_program_version
 from cellmesh.simulation.transport import start_live_connection
 
 MAX_HANDSHAKE_COUNT = 64  # A further connection ends the oldest handshake.

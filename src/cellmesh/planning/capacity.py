@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from cellmesh.planning.cases import Case, CaseResult, Variant, run_cases
 from cellmesh.planning.series import Series
+from cellmesh.sweep.executor import Executor
 
 MIN_DELIVERY_RATIO = 0.99
 MIN_ON_TIME_RATIO = 0.99
@@ -122,9 +123,9 @@ class CapacitySearch:
         self._results: dict[tuple[int, Variant], list[CaseResult]] = defaultdict(list)
 
     def measure_curves(
-        self, job_count: int, report_result: Callable[[CaseResult], None]
+        self, executor: Executor, report_result: Callable[[CaseResult], None]
     ) -> list[Curve]:
-        for result in run_cases(self._generate_cases(), job_count):
+        for result in run_cases(self._generate_cases(), executor):
             scenario, variant = result.case
             size = self._size_by_name[scenario.name]
             self._results[size, variant].append(result)

@@ -4,24 +4,18 @@ import csv
 import io
 import json
 import math
-import multiprocessing
-import multiprocessing.connection
-import shutil
 import tempfile
-from collections.abc import Generator, Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
-from functools import partial
-from multiprocessing.connection import Connection
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
-from cellmesh.errors import InputError
 from cellmesh.planning.routers import rank_repeaters
 from cellmesh.scenario.model import Scenario
-from cellmesh.simulation.forking import fork_process, kill_processes, raise_open_file_limit
 from cellmesh.simulation.runner import run_scenario
-from cellmesh.simulation.scheduler import SimulationError
 from cellmesh.simulation.setup import RunSetup
+from cellmesh.sweep.executor import Executor
+from cellmesh.sweep.tasks import Task
 
 DEFAULT_VARIANT_NAME = "default"
 
@@ -87,27 +81,20 @@ class CaseResult(NamedTuple):
         return self.get_percentile("position_staleness_s", "p95")
 
 
-def run_cases(cases: Iterable[Case], job_count: int) -> Generator[CaseResult, None, None]:
-    """Yield results as they complete. A case is taken from `cases` only when a job is free.
+class _RunOutcome(NamedTuple):
+    options: dict[str, str]
+    summary: dict[str, Any]
+    exit_status: int
 
-    Each case has its own process, which ends when the generator is closed. A case that fails
-    raises `SimulationError`.
-    """
-    raise_open_file_limit(job_count)
-    running: dict[Any, tuple[Case, int]] = {}  # By result connection, with the process id.
-    with tempfile.TemporaryDirectory(prefix="cellmesh-") as temporary_directory:
-        try:
-            for index, case in enumerate(cases):
-                receiver, sender = multiprocessing.Pipe(duplex=False)
-                run = partial(_run_case, case, Path(temporary_directory, str(index)), sender)
-                with sender:
-                    running[receiver] = case, fork_process(run, [sender.fileno()])
-                if len(running) == job_count:
-                    yield _wait_for_result(running)
-            while running:
-                yield _wait_for_result(running)
-        finally:
-            kill_processes(process_id for _, process_id in running.values())
+
+def run_cases(cases: Iterable[Case], executor: Executor) -> Iterator[CaseResult]:
+    """Yield results as they complete. A case is taken from `cases` only when a job is free."""
+    tasks = (
+        Task(_run_case, (case,), _RunOutcome, case.variant.protocol, case.describe())
+        for case in cases
+    )
+    for task, outcome in executor.run_tasks(tasks):
+        yield CaseResult(cast(Case, task.arguments[0]), *outcome)
 
 
 def write_results(path: Path, results: Iterable[CaseResult], **conclusions: object) -> None:
@@ -120,27 +107,9 @@ def write_results(path: Path, results: Iterable[CaseResult], **conclusions: obje
     path.write_text(json.dumps(document, indent=2) + "\n")
 
 
-def _run_case(case: Case, output_directory: Path, sender: Connection) -> None:
+def _run_case(case: Case) -> _RunOutcome:
     options = case.variant.resolve_options(case.scenario)
-    setup = RunSetup(case.scenario, case.variant.protocol, options)
-    try:
-        result = run_scenario(setup, output_directory)
-    except InputError as error:
-        sender.send(InputError(f"{case.describe()}: {error}"))
-        return
-    shutil.rmtree(output_directory)
-    sender.send((options, result.summary, result.exit_status))
-
-
-def _wait_for_result(running: dict[Any, tuple[Case, int]]) -> CaseResult:
-    receiver: Any = multiprocessing.connection.wait(running)[0]
-    case, process_id = running.pop(receiver)
-    try:
-        if isinstance(result := receiver.recv(), InputError):
-            raise result
-        return CaseResult(case, *result)
-    except EOFError:
-        raise SimulationError(f"the run of {case.describe()} failed") from None
-    finally:
-        receiver.close()
-        kill_processes([process_id])
+    with tempfile.TemporaryDirectory() as directory:
+        setup = RunSetup(case.scenario, case.variant.protocol, options)
+        result = run_scenario(setup, Path(directory))
+    return _RunOutcome(options, result.summary, result.exit_status)

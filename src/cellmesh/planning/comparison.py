@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from cellmesh.planning.cases import Case, CaseResult, Variant, run_cases
 from cellmesh.scenario.model import Scenario
+from cellmesh.sweep.executor import Executor
 
 
 class Row(NamedTuple):
@@ -16,13 +17,13 @@ class Row(NamedTuple):
 def measure_variants(
     scenario: Scenario,
     variants: Sequence[Variant],
-    job_count: int,
+    executor: Executor,
     report_result: Callable[[CaseResult], None],
 ) -> list[CaseResult]:
     """Return the results in the order of `variants`."""
     cases = [Case(scenario, variant) for variant in variants]
     results = {}
-    for result in run_cases(cases, job_count):
+    for result in run_cases(cases, executor):
         results[result.case.variant] = result
         report_result(result)
     return [results[case.variant] for case in cases]

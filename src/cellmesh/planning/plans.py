@@ -10,6 +10,7 @@ from cellmesh.planning.tables import NO_SAMPLES, format_ratio, format_seconds
 from cellmesh.scenario.model import RadioConfig, Scenario
 from cellmesh.scenario.presets import apply_preset
 from cellmesh.scenario.sub_bands import find_sub_band
+from cellmesh.sweep.executor import Executor
 
 FCC_BAND_MHZ = (902, 928)
 FCC_MIN_BANDWIDTH_KHZ = 500  # 47 CFR 15.247(a)(2). The other route is frequency hopping.
@@ -43,7 +44,7 @@ def measure_plans(
     plans: Sequence[Plan],
     protocol: str,
     seeds: Sequence[int],
-    job_count: int,
+    executor: Executor,
     report_result: Callable[[CaseResult], None],
 ) -> list[PlanResult]:
     """Each case's variant is named after its plan."""
@@ -53,7 +54,7 @@ def measure_plans(
         for seed in seeds
     )
     results = {}
-    for result in run_cases(cases, job_count):
+    for result in run_cases(cases, executor):
         results[result.case.variant.name, result.case.scenario.settings.seed] = result
         report_result(result)
     return [PlanResult(plan, [results[plan.label, seed] for seed in seeds]) for plan in plans]

@@ -1,9 +1,6 @@
 """Nodes on other machines. One connection carries all grants and reports of a host's nodes."""
 
 import contextlib
-import hashlib
-import importlib
-import re
 import shutil
 import socket
 import tempfile
@@ -16,9 +13,9 @@ import msgspec
 from cellmesh.analysis.history.recorder import create_part_sink
 from cellmesh.analysis.history.schema import HISTORY_DIRECTORY_NAME, PARTS_DIRECTORY_NAME
 from cellmesh.errors import InputError
-from cellmesh.node.protocols import get_protocol_entry
 from cellmesh.simulation.messages import Grant, Report
 from cellmesh.simulation.process_pool import ProcessPool
+from cellmesh.simulation.program_version import compute_protocol_digest, compute_source_digest
 from cellmesh.simulation.scheduler import SimulationError
 from cellmesh.simulation.setup import RunSetup, prepare_nodes
 from cellmesh.simulation.transport import Connection
@@ -50,24 +47,6 @@ class _Reply(msgspec.Struct, array_like=True):
     error: str | None = None
 
 
-def compute_source_digest(module_name: str) -> bytes:
-    """Machines with different code would produce a wrong history without any error."""
-    module = importlib.import_module(module_name)
-    if hasattr(module, "__path__"):
-        paths = sorted(path for root in module.__path__ for path in Path(root).rglob("*.py"))
-    else:
-        paths = [Path(module.__file__)] if module.__file__ else []
-    digest = hashlib.sha256()
-    for path in paths:
-        digest.update(hashlib.sha256(path.read_bytes()).digest())
-    return digest.digest()
-
-
-def _compute_protocol_digest(protocol: str) -> bytes:
-    """Cover the top-level module or package that defines the factory."""
-    return compute_source_digest(re.split("[.:]", get_protocol_entry(protocol).factory_name)[0])
-
-
 class RemoteHost:
     """The scheduler's end of the connection to one `cellmesh host`."""
 
@@ -91,7 +70,7 @@ class RemoteHost:
             connection.send_message(
                 msgspec.msgpack.encode(
                     _Assignment(
-                        setup, nodes, node_timeout_s, _compute_protocol_digest(setup.protocol)
+                        setup, nodes, node_timeout_s, compute_protocol_digest(setup.protocol)
                     )
                 )
             )
@@ -184,7 +163,7 @@ def _serve_rounds(connection: Connection, directory: Path) -> int:
     assignment = msgspec.msgpack.decode(assignment_message, type=_Assignment)
     settings, provisionings = prepare_nodes(assignment.setup)
     protocol = assignment.setup.protocol
-    if assignment.protocol_digest != _compute_protocol_digest(protocol):
+    if assignment.protocol_digest != compute_protocol_digest(protocol):
         raise InputError(f"the machines have different code for {protocol=}")
     hosted = [provisionings[node] for node in assignment.nodes]
     decoder = msgspec.msgpack.Decoder(_Round)

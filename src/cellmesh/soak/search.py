@@ -1,27 +1,22 @@
 """Runs many seeds in parallel, and reduces a failure to the faults that it needs."""
 
-import itertools
-import multiprocessing
-import os
-import secrets
-import shutil
 import signal
 import tempfile
-import threading
 import time
 from collections import deque
-from collections.abc import Generator, Iterable
-from concurrent.futures import ProcessPoolExecutor
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 from pathlib import Path
 from types import FrameType
 
+from cellmesh.node.protocols import DEFAULT_PROTOCOL
 from cellmesh.soak.case import SoakCase, create_case
 from cellmesh.soak.execution import run_case
 from cellmesh.soak.findings import Finding
+from cellmesh.sweep.executor import Executor
+from cellmesh.sweep.tasks import Task
 
 CASE_CPU_TIMEOUT_S = 600  # Turns an endless loop into a finding.
-QUEUED_CASES_PER_JOB = 64  # Keeps all jobs busy behind one long case.
 
 
 @dataclass(frozen=True, slots=True)
@@ -99,43 +94,20 @@ def evaluate_and_reduce(key: CaseKey, should_reduce: bool) -> CaseOutcome:
     return reduce_failure(outcome) if should_reduce and outcome.findings else outcome
 
 
-def exit_with_parent() -> None:
-    parent = multiprocessing.parent_process()
-    assert parent is not None
-    parent.join()
-    os._exit(1)
-
-
-def prepare_worker(directory_prefix: str) -> None:
-    """The parent ends its workers, and removes their temporary directories by the prefix."""
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    tempfile.tempdir = tempfile.mkdtemp(prefix=directory_prefix)
-    threading.Thread(target=exit_with_parent, daemon=True).start()
-
-
 def search_cases(
-    keys: Iterable[CaseKey], job_count: int, should_reduce: bool = False
-) -> Generator[CaseOutcome, None, None]:
-    """Yield outcomes in the order of `keys`. Closing the generator ends all cases."""
-    if job_count == 1:
-        yield from (evaluate_and_reduce(key, should_reduce) for key in keys)
-        return
-    directory_prefix = f"cellmesh-soak-{secrets.token_hex(8)}-"
-    other_children = set(multiprocessing.active_children())
-    executor = ProcessPoolExecutor(
-        job_count, multiprocessing.get_context("spawn"), prepare_worker, (directory_prefix,)
-    )
-    try:
-        submissions = (executor.submit(evaluate_and_reduce, key, should_reduce) for key in keys)
-        futures = deque(itertools.islice(submissions, job_count * QUEUED_CASES_PER_JOB))
-        while futures:
-            yield futures.popleft().result()
-            futures.extend(itertools.islice(submissions, 1))
-    except BaseException:
-        for worker in set(multiprocessing.active_children()) - other_children:
-            worker.kill()
-        raise
-    finally:
-        executor.shutdown(cancel_futures=True)
-        for directory in Path(tempfile.gettempdir()).glob(f"{directory_prefix}*"):
-            shutil.rmtree(directory)
+    keys: Iterable[CaseKey], executor: Executor, should_reduce: bool = False
+) -> Iterator[CaseOutcome]:
+    """Yield outcomes in the order of `keys`, which must differ from each other."""
+    submitted_keys: deque[CaseKey] = deque()
+    outcomes: dict[object, CaseOutcome] = {}  # By submitted key.
+
+    def create_task(key: CaseKey) -> Task[CaseOutcome]:
+        submitted_keys.append(key)
+        protocol = key.protocol or DEFAULT_PROTOCOL
+        arguments = (key, should_reduce)
+        return Task(evaluate_and_reduce, arguments, CaseOutcome, protocol, f"seed {key.seed}")
+
+    for task, outcome in executor.run_tasks(map(create_task, keys)):
+        outcomes[task.arguments[0]] = outcome
+        while submitted_keys and submitted_keys[0] in outcomes:
+            yield outcomes.pop(submitted_keys.popleft())

@@ -1,0 +1,1 @@
+"""Runs many independent simulations, in local processes or on a Dask cluster, and resumes."""
