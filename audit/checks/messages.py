@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
+from operator import attrgetter
 
 from audit.checks import Finding
 from audit.checks.cells import AGE_TOLERANCE_S
@@ -11,6 +12,8 @@ from audit.record import ATTACHED_TEXT_SUFFIX, Send
 from cellmesh.client.model import InboxGap, InboxItem, InboxMessage
 
 RING_SIZE = 128
+
+_get_start_s = attrgetter("start_s")
 
 
 def check_inboxes(index: RecordIndex) -> Iterator[Finding]:
@@ -51,6 +54,7 @@ class _InboxChecker:
         self._earlier_texts = earlier_texts
         self._gaps: list[InboxGap] = []
         self._newest_send_times_s = defaultdict[str, float](lambda: -math.inf)
+        self._delivered_sends = defaultdict[str, list[Send]](list)  # By sender, in inbox order.
         self._listed_texts = listed_texts
         self._unannounced_texts: set[str] = set()  # Overtaken before any reset notice.
 
@@ -84,6 +88,7 @@ class _InboxChecker:
         else:
             yield from self._check_order(message, send, newest_s)
         self.texts.add(send.text)
+        self._delivered_sends[send.node].append(send)
         self._newest_send_times_s[send.node] = max(newest_s, send.start_s)
         self._unannounced_texts.update(
             skipped.text
@@ -104,9 +109,30 @@ class _InboxChecker:
             yield "late_mark_missing", repr(send.text)
         # `_check_gap` judges whether the notice was justified.
         if is_overtaken and not (is_noticed and message.is_late):
-            is_exempt = send.text not in self._unannounced_texts
+            is_exempt = send.text not in self._unannounced_texts or self._is_fork_unseen(send)
             kind = "reordered_across_disk_loss" if is_exempt else "message_reordered"
             yield kind, f"{send.text!r} follows the message sent at {newest_s:.0f} s"
+
+    def _is_fork_unseen(self, send: Send) -> bool:
+        """Return whether the reset notice could wait until the overtaken `send` showed the fork.
+
+        That needs a reader that knew no message from before the loss, and a sender whose disk
+        lacked `send` at each overtaking message.
+        """
+        index, delivered = self._index, self._delivered_sends[send.node]
+        overtaking = [each for each in delivered if each.start_s > send.start_s]
+        boots = [
+            max(
+                (c for c in index.connects[send.node] if c.start_s <= each.start_s),
+                key=_get_start_s,
+            )
+            for each in overtaking
+        ]
+        return (
+            delivered[0] in overtaking
+            and self._is_reset_noticed(send, min(map(_get_start_s, overtaking)))
+            and not any(sent.text == send.text for boot in boots for sent in boot.sent_messages)
+        )
 
     def _check_omission(
         self, skipped: Send, send: Send, time_s: float

@@ -43,6 +43,7 @@ class RecordBuilder:
         self.connections = dict.fromkeys(NODES, 0)
         self.inbox = []
         self.sends = []
+        self.lost_sends = []  # Not on the owner's present disk.
         self.status = None
         self.add_fault("start", 0, *NODES)
         for name in NODES:
@@ -58,7 +59,9 @@ class RecordBuilder:
         connection, is_owner = self.connections[name], name == "owner"
         inbox = self.inbox if name == "reader" else []
         view = create_view(name, self.status if is_owner else None)
-        sent_messages = [send.result for send in self.sends if is_owner]
+        sent_messages = [
+            send.result for send in self.sends if is_owner and send not in self.lost_sends
+        ]
         self.events.append(
             record.Connect(name, connection, time_s, view, sent_messages, len(inbox))
         )
@@ -475,10 +478,37 @@ def test_reordering_across_disk_loss_needs_reset_notice(builder, has_notice, is_
     assert builder.get_kinds() == expected
 
 
-def test_reset_notice_must_precede_the_overtaking_message(builder):
+@pytest.mark.parametrize(
+    ("circumstance", "expected"),
+    [
+        (None, {"reordered_across_disk_loss"}),
+        ("reader knew an earlier message", {"message_reordered"}),
+        ("restored disk has the message", {"message_reordered"}),
+        ("notice follows both", {"message_reordered"}),
+        ("unmarked", {"reordered_across_disk_loss", "late_mark_missing"}),
+    ],
+)
+def test_reset_notice_follows_the_overtaking_message_only_for_an_unseen_fork(
+    builder, circumstance, expected
+):
+    if circumstance == "reader knew an earlier message":
+        builder.deliver_message(681, builder.send_message(680))
     first = builder.send_message(690)
-    builder.restart_node("owner", 700, "wipe")
+    if circumstance != "restored disk has the message":
+        builder.lost_sends += builder.sends
+    builder.restart_node("owner", 700, "restore")
     builder.deliver_message(711, builder.send_message(710))
+    if circumstance != "notice follows both":
+        builder.deliver_reset(712)
+    builder.deliver_message(712, first, is_order_unknown=circumstance != "unmarked")
+    builder.deliver_reset(713)
+    assert builder.get_kinds() == expected
+
+
+def test_reset_notice_does_not_excuse_reordering_within_the_lost_run(builder):
+    first, second = builder.send_message(680), builder.send_message(690)
+    builder.restart_node("owner", 700, "wipe")
+    builder.deliver_message(711, second)
     builder.deliver_reset(712)
     builder.deliver_message(712, first, is_late=True)
     assert builder.get_kinds() == {"message_reordered"}
