@@ -41,7 +41,9 @@ CHECKS = (
 )
 TIMING_KINDS = frozenset(("stale_copy", "late_convergence", "not_converged"))
 # See "What no protocol can promise" in docs/guarantees.md.
-DOCUMENTED_EXCEPTION_KINDS = frozenset(("reordered_across_disk_loss",))
+DOCUMENTED_EXCEPTION_KINDS = frozenset(
+    ("reordered_across_disk_loss", "last_write_announced_missing")
+)
 _EXAMPLE_COUNT = 3
 
 

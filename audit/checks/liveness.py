@@ -2,10 +2,13 @@
 
 import math
 from collections.abc import Iterator
+from typing import get_args
 
 from audit.checks import Finding
 from audit.checks.cells import AGE_TOLERANCE_S
 from audit.checks.index import RecordIndex, is_present, list_cells
+from audit.record import Source
+from cellmesh.client.model import NodeView
 
 GONE_TIMEOUT_S = 900
 SHUTDOWN_NOTICE_S = 120
@@ -115,9 +118,13 @@ def check_ended_sessions(index: RecordIndex) -> Iterator[Finding]:
 
 
 def check_last_writes(index: RecordIndex) -> Iterator[Finding]:
-    """A subscriber sees a cleanly stopped owner's last status before it sees the owner gone."""
+    """A subscriber sees a cleanly stopped owner's last status before it sees the owner gone.
+
+    Otherwise the gone report says that a write is missing, and that status still arrives.
+    """
     for reader in index.node_names:
         shown_statuses: set[str] = set()
+        announced: dict[tuple[str, str], float] = {}  # Times, by owner and missing status.
         for read in index.reads.get((reader, "subscription"), ()):
             for view in read.views:
                 if view.status:
@@ -132,8 +139,29 @@ def check_last_writes(index: RecordIndex) -> Iterator[Finding]:
                         if write.result and read.start_s < write.start_s < first.start_s
                     ]
                     if first.start_s < read.end_s < end_s and set(statuses[-1:]) - shown_statuses:
-                        detail = f"{view.name} is gone without {statuses[-1]!r}"
-                        yield Finding("last_write_not_shown", read.end_s, reader, detail)
+                        key = view.name, statuses[-1]
+                        if view.is_last_write_missing:
+                            announced.setdefault(key, read.end_s)
+                        elif not (key in announced and _holds_status(index, view, key[1])):
+                            detail = f"{view.name} is gone without {statuses[-1]!r}"
+                            yield Finding("last_write_not_shown", read.end_s, reader, detail)
+        for (owner, status), time_s in announced.items():
+            has_arrived = any(
+                _holds_status(index, view, status)
+                for source in get_args(Source)
+                for read in index.reads.get((reader, source), ())
+                for view in read.views
+                if view.name == owner
+            )
+            kind = "last_write_announced_missing" if has_arrived else "last_write_never_arrived"
+            yield Finding(kind, time_s, reader, f"{owner}: {status!r}")
+
+
+def _holds_status(index: RecordIndex, view: NodeView, status: str) -> bool:
+    """Return whether `view` has `status` or a later one, readable or in `last_known`."""
+    values = [write.value for write in index.writes[view.name, "status"]]
+    cell = view.status or (view.last_known.status if view.last_known else None)
+    return cell is not None and cell.value in values[values.index(status) :]
 
 
 def _is_stopped(index: RecordIndex, node: str, start_s: float, end_s: float) -> bool:

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from audit import record
 from audit.checks.index import RecordIndex
+from audit.checks.liveness import check_last_writes
 from audit.report import check_record, report_record
 from cellmesh.client.model import (
     Cell,
@@ -26,9 +27,9 @@ NEW = Cell("new", Version(1, 0xA, 2), None)
 REPUBLISHED = Cell("new", Version(2, 0xB, 0), None)
 
 
-def create_view(name, status=None, state="alive", last_heard_s=None, last_known=None):
+def create_view(name, status=None, state="alive", last_heard_s=None, last_known=None, **fields):
     view = NodeView(0, name, "handheld", (), state, last_heard_s, None, None, None, status)
-    return replace(view, last_known=last_known and LateCells(status=last_known))
+    return replace(view, last_known=last_known and LateCells(status=last_known), **fields)
 
 
 class RecordBuilder:
@@ -608,6 +609,26 @@ def test_gone_state_survives_the_readers_restart(builder, disk_action, expected)
     builder.poll_node(730, None, state="catching_up")
     builder.add_fault("start", 2000, "owner")
     assert builder.get_kinds() == expected
+
+
+@pytest.mark.parametrize(
+    ("is_withdrawn", "arrived_status", "expected"),
+    [
+        (False, NEW, {"last_write_announced_missing"}),
+        (True, NEW, {"last_write_announced_missing"}),
+        (False, OLD, {"last_write_never_arrived"}),
+        (True, OLD, {"last_write_never_arrived", "last_write_not_shown"}),
+    ],
+)
+def test_last_status_that_is_announced_as_missing_must_arrive(
+    builder, is_withdrawn, arrived_status, expected
+):
+    builder.add_fault("stop", 700, "owner")
+    builder.stream_view(705, OLD)
+    builder.stream_view(710, None, state="gone", last_known=OLD, is_last_write_missing=True)
+    fields = {"last_known": arrived_status, "is_last_write_missing": not is_withdrawn}
+    builder.stream_view(720, None, state="gone", **fields)
+    assert {finding.kind for finding in check_last_writes(RecordIndex(builder.events))} == expected
 
 
 @pytest.mark.parametrize(("status", "expected"), [(NEW, set()), (OLD, {"last_write_not_shown"})])
