@@ -136,7 +136,7 @@ class RecordIndex:
         session_id, number = parse_message_id(send.result)
         if session_id == gap.session_id:
             return gap.first_number <= number <= gap.last_number
-        if gap.first_number != 0 or gap.is_reset:
+        if gap.first_number != 0 or gap.is_reset or number > gap.last_number:
             return False
         session_times_s = (
             each.start_s

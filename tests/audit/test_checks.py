@@ -291,6 +291,17 @@ def test_gap_from_number_0_covers_earlier_sessions(builder, first_number, later_
     assert builder.get_kinds() == expected
 
 
+def test_gap_from_number_0_does_not_cover_numbers_above_its_range(builder):
+    builder.send_message(680)
+    builder.send_message(690)
+    builder.restart_node("owner", 695)
+    sends = [builder.send_message(700 + index, session_id=0xB) for index in range(128)]
+    builder.add_inbox_item(InboxGap(1, 900, "owner", 0, 0xB, 0, 1))
+    for send in sends:
+        builder.deliver_message(900, send)
+    assert builder.get_kinds() == {"silent_loss", "not_converged"}
+
+
 def test_restored_value_that_displaces_a_later_write_is_reported(builder):
     builder.poll_node(690, NEW)
     builder.status = replace(REPUBLISHED, value="old")

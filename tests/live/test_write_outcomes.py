@@ -51,6 +51,23 @@ def test_interrupted_request_does_not_answer_the_next_one(live_mesh, monkeypatch
             ana.send_message("ben", "x" * 201)
 
 
+def test_write_before_the_first_contact_is_acknowledged_and_read(tmp_path):
+    events = "time_s,action,nodes,value\n0,partition,ana,"
+    scenario = write_test_scenario(tmp_path / "scenario", events=events)
+    with (
+        LiveMesh(tmp_path, scenario) as mesh,
+        mesh.connect("ana") as ana,
+        mesh.connect("ben") as ben,
+    ):
+        write = ana.set_status("first")
+        assert (write.state, ana.get_node("ben").state) == ("pending", "catching_up")
+        mesh.run_drill("heal")
+        outcome = ana.wait_for_cell(write, TIMEOUT_S)
+        assert (outcome.state, outcome.value) == ("acknowledged", "first")
+        status = wait_until(lambda: ben.get_node("ana").status)
+        assert (status.value, status.version) == ("first", ana.get_node("ana").status.version)
+
+
 def test_set_wait_fails_for_a_replaced_value(live_mesh):
     live_mesh.run_drill("partition", "ana")
     command = start_command(live_mesh, "set", "--wait", "status", "need help")
