@@ -12,13 +12,15 @@ from cellmesh.analysis.coverage import compute_coverage
 from cellmesh.channel.propagation import Propagation
 from cellmesh.cli.main import main
 from cellmesh.errors import InputError
-from cellmesh.planning.cases import CaseResult
+from cellmesh.planning.cases import CaseResult, run_cases
 from cellmesh.planning.coverage_map import count_repeaters_in_range
 from cellmesh.planning.plans import (
     Plan,
     PlanResult,
     describe_rule_conflict,
+    list_plan_conclusions,
     list_plan_rows,
+    list_preset_plans,
     select_best_plan,
 )
 from cellmesh.planning.site_candidates import generate_candidates
@@ -175,6 +177,29 @@ def test_plans_are_shown_with_ranges_and_judged_by_their_worst_seed():
         ("99.5% to 100.0%", "8.0 s to 9.0 s"),
         ("-", "1.0 s"),
     ]
+
+
+def test_conclusions_name_the_timely_plans_and_the_best_one_within_the_rules(ridge):
+    plans = list_preset_plans(Plan("now", load_scenario(ridge)), ["ShortFast", "LongTurbo"])
+    fast, legal = create_outcome("", (1, 1)), create_outcome("", (1, 2), (1, 9))
+    legal.results[1].summary["position_staleness_s"]["max"] = 61
+    outcomes = [fast._replace(plan=plans[0]), legal._replace(plan=plans[1])]
+    text = "\n".join(list_plan_conclusions(outcomes))
+    assert "of which 0 move" in text and "Without movement" in text
+    assert "in every seed: now, ShortFast.\n" in text
+    assert "It uses ShortFast (SF7, 250 kHz at 915 MHz)." in text
+    assert text.endswith("Best without such a conflict: now, LongTurbo.")
+
+
+def test_printable_report_names_a_broken_promise(ridge, tmp_path, monkeypatch):
+    def break_promise(cases, executor):
+        for result in run_cases(cases, executor):
+            yield result._replace(summary=result.summary | {"false_gone_count": 2}, exit_status=1)
+
+    monkeypatch.setattr("cellmesh.planning.plans.run_cases", break_promise)
+    options = ("--add", 1, "--seeds", 1, "--duration", 60, "--output", tmp_path / "out")
+    invoke_command("sites", ridge, *options, expected_status=1)
+    assert "false_gone_count=2" in (tmp_path / "out/report.html").read_text()
 
 
 def test_preset_sets_the_keys_that_the_file_omits(ridge):

@@ -111,6 +111,18 @@ def print_progress(result: "CaseResult") -> None:
     click.echo(f"Ran {description} in {result.summary['wall_time_s']:.0f} s", err=True)
 
 
+def list_broken_promises(results: Iterable["CaseResult"]) -> list[str]:
+    """Only a protocol that makes promises has an exit status."""
+    from cellmesh.analysis.checker import PROMISE_KEYS
+
+    return [
+        f"A promise is broken by {case.describe()}: "
+        + ", ".join(f"{key}={summary[key]}" for key in PROMISE_KEYS if summary[key])
+        for case, _, summary, exit_status in results
+        if exit_status
+    ]
+
+
 def finish_experiment(
     directory: Path,
     text: str,
@@ -118,13 +130,11 @@ def finish_experiment(
     contents: str = "Table, chart, and each run's options and summary",
 ) -> None:
     """Print and save `text`. Exit with status 1 if a protocol that makes promises broke one."""
-    from cellmesh.analysis.checker import BROKEN_PROMISE_EXIT_STATUS, PROMISE_KEYS
+    from cellmesh.analysis.checker import BROKEN_PROMISE_EXIT_STATUS
 
-    broken_results = [result for result in results if result.exit_status]
-    for case, _, summary, _ in broken_results:
-        counts = ", ".join(f"{key}={summary[key]}" for key in PROMISE_KEYS if summary[key])
-        text += f"\nA promise is broken by {escape_text(case.describe())}: {counts}"
+    broken_promises = list_broken_promises(results)
+    text = "\n".join([text, *map(escape_text, broken_promises)])
     (directory / TABLE_FILE_NAME).write_text(text + "\n", encoding="utf-8")
     click.echo(f"{text}\n\n{contents}: {directory}")
-    if broken_results:
+    if broken_promises:
         raise SystemExit(BROKEN_PROMISE_EXIT_STATUS)

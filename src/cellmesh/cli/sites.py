@@ -152,7 +152,11 @@ def sites_command(
         )
         caveat = describe_ground_caveat(scenario)
         site_report.write_site_page(
-            directory / PAGE_FILE_NAME, title, caveat, sections, directory / MAP_FILE_NAME
+            directory / PAGE_FILE_NAME,
+            title,
+            [caveat, *experiment.list_broken_promises(results)],
+            sections,
+            directory / MAP_FILE_NAME,
         )
         text = "\n\n".join(
             [escape_text(title), textwrap.fill(caveat, 100), *map(_format_section, sections)]
@@ -195,4 +199,4 @@ def _write_scenario_and_map(directory: Path, title: str, scenario: Scenario) -> 
 
 def _format_section(section: "Section") -> str:
     table = format_table([list(map(escape_text, row)) for row in section.rows])
-    return "\n".join([f"{section.title}:", table, *section.notes])
+    return "\n".join([f"{section.title}:", table, *map(escape_text, section.notes)])

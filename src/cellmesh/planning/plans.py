@@ -5,10 +5,11 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
+from cellmesh.planning.capacity import MIN_DELIVERY_RATIO, MIN_ON_TIME_RATIO, PROMISED_STALENESS_S
 from cellmesh.planning.cases import Case, CaseResult, Variant, run_cases
 from cellmesh.planning.tables import NO_SAMPLES, format_ratio, format_seconds
-from cellmesh.scenario.model import RadioConfig, Scenario
-from cellmesh.scenario.presets import apply_preset
+from cellmesh.scenario.model import NodeKind, RadioConfig, Scenario
+from cellmesh.scenario.presets import apply_preset, describe_modem
 from cellmesh.scenario.sub_bands import find_sub_band
 from cellmesh.sweep.executor import Executor
 
@@ -128,15 +129,58 @@ def describe_rule_conflict(radio: RadioConfig) -> str | None:
     return None
 
 
+def _meets_timing_limits(result: CaseResult) -> bool:
+    return (
+        result.intended_delivery_ratio >= MIN_DELIVERY_RATIO
+        and result.on_time_ratio >= MIN_ON_TIME_RATIO
+        and result.get_percentile("position_staleness_s", "max") <= PROMISED_STALENESS_S
+    )
+
+
+def describe_workload(scenario: Scenario) -> str:
+    radios = [node for node in scenario.nodes if node.kind is not NodeKind.REPEATER]
+    moving_count = sum(bool(radio.track) for radio in radios)
+    text = (
+        f"{len(radios)} radios, of which {moving_count} move, send {len(scenario.messages)} "
+        f"messages in {scenario.settings.duration_s:g} s. The modem setting is "
+        f"{describe_modem(scenario.settings.radio)} unless a plan names another."
+    )
+    if moving_count:
+        return text
+    return (
+        f"{text} Without movement, positions stay fresh and the channel is nearly idle; "
+        "`cellmesh generate NEW --nodes SCENARIO` adds movement."
+    )
+
+
 def list_plan_conclusions(outcomes: Sequence[PlanResult]) -> list[str]:
-    lines = ["DELIVERED counts every addressed recipient; the other columns, radios in contact."]
-    if len(outcomes) > 1 and (best := select_best_plan(outcomes)):
+    """The first plan is the user's scenario."""
+    timely_labels = [
+        plan.label for plan, results in outcomes if all(map(_meets_timing_limits, results))
+    ]
+    lines = [
+        describe_workload(outcomes[0].plan.scenario),
+        "DELIVERED counts every addressed recipient; the other columns, radios in contact.",
+        f"At least {MIN_DELIVERY_RATIO:.0%} delivered, {MIN_ON_TIME_RATIO:.0%} in 60 s, and no "
+        f"position over {PROMISED_STALENESS_S} s stale, in every seed: "
+        f"{'; '.join(timely_labels) or 'no plan'}.",
+    ]
+    best = select_best_plan(outcomes) if len(outcomes) > 1 else None
+    if best:
         lines.append(
             f"Best in its worst seed: {best.label}. Of the plans that deliver within "
-            f"{DELIVERY_TOLERANCE:.0%} of the most, it has the lowest delay."
+            f"{DELIVERY_TOLERANCE:.0%} of the most, it has the lowest delay. It uses "
+            f"{describe_modem(best.scenario.settings.radio)}."
         )
     labels_by_conflict: dict[str, list[str]] = {}
-    for plan, _ in outcomes:
-        if conflict := describe_rule_conflict(plan.scenario.settings.radio):
-            labels_by_conflict.setdefault(conflict, []).append(plan.label)
-    return lines + [f"{text}: {'; '.join(labels)}." for text, labels in labels_by_conflict.items()]
+    permitted_outcomes = []
+    for outcome in outcomes:
+        if conflict := describe_rule_conflict(outcome.plan.scenario.settings.radio):
+            labels_by_conflict.setdefault(conflict, []).append(outcome.plan.label)
+        else:
+            permitted_outcomes.append(outcome)
+    lines += [f"{text}: {'; '.join(labels)}." for text, labels in labels_by_conflict.items()]
+    has_conflict = best and describe_rule_conflict(best.scenario.settings.radio)
+    if has_conflict and (best_permitted := select_best_plan(permitted_outcomes)):
+        lines.append(f"Best without such a conflict: {best_permitted.label}.")
+    return lines

@@ -13,6 +13,7 @@ from cellmesh.planning.plans import format_range
 from cellmesh.planning.sites import Shortfall
 from cellmesh.scenario.elevation_grid import decode_elevations
 from cellmesh.scenario.model import Node, Scenario
+from cellmesh.scenario.presets import describe_modem
 
 MAX_CANDIDATE_ROW_COUNT = 10
 
@@ -52,7 +53,11 @@ def create_site_section(
     return Section(
         f"Sites in the order of their gain, over seeds {seeds[0]} to {seeds[-1]}",
         rows,
-        ["Each row includes the sites above it. Roads, land rights and power are not considered."],
+        [
+            "Each row includes the sites above it. "
+            "Roads, land rights and power are not considered.",
+            f"This table and the map are for {describe_modem(scenario.settings.radio)}.",
+        ],
     )
 
 
@@ -71,12 +76,12 @@ def create_candidate_section(
 
 
 def write_site_page(
-    path: Path, title: str, caveat: str, sections: Sequence[Section], map_path: Path
+    path: Path, title: str, caveats: Sequence[str], sections: Sequence[Section], map_path: Path
 ) -> None:
     environment = jinja2.Environment(loader=jinja2.PackageLoader(__package__), autoescape=True)
     page = environment.get_template("sites.html").render(
         title=title,
-        caveat=caveat,
+        caveats=caveats,
         sections=sections,
         map_base64=base64.b64encode(map_path.read_bytes()).decode(),
     )

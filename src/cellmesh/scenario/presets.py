@@ -41,6 +41,15 @@ def get_preset_values(text: object) -> dict[str, Any]:
     return dict(zip(_KEYS, _VALUES_BY_NAME[resolve_preset_name(text)], strict=False))
 
 
+def describe_modem(radio: RadioConfig) -> str:
+    """Name the preset too, if `radio` has one's values."""
+    text = f"SF{radio.spreading_factor}, {radio.bandwidth_khz:g} kHz at {radio.frequency_mhz:g} MHz"
+    for name in _VALUES_BY_NAME:
+        if all(getattr(radio, key) == value for key, value in get_preset_values(name).items()):
+            return f"{name} ({text})"
+    return text
+
+
 def apply_preset(radio: RadioConfig, name: str) -> RadioConfig:
     """Keep an explicit duty limit, and an explicit sensitivity's offset from the derived one."""
     defaults = radio.derive_defaults()
