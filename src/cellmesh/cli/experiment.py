@@ -18,6 +18,7 @@ from cellmesh.scenario.presets import resolve_preset_name
 
 if TYPE_CHECKING:
     from cellmesh.planning.cases import CaseResult
+    from cellmesh.sweep.executor import Executor
 
 TABLE_FILE_NAME = "table.txt"
 CHART_FILE_NAME = "chart.png"
@@ -77,19 +78,20 @@ preset_option = click.option(
     metavar="NAME[,NAME]",
     help="Also try these modem presets, such as LongFast.",
 )
-jobs_option = click.option(
-    "--jobs", "job_count", type=click.IntRange(1, 1024), help="Parallel runs.  [default: all cores]"
-)
 
 
 @contextlib.contextmanager
-def open_experiment(output_directory: Path | None, default_name: str) -> Iterator[Path]:
-    """Yield an empty output directory."""
+def open_experiment(
+    output_directory: Path | None, default_name: str, job_count: int | None, scheduler: str | None
+) -> Iterator[tuple[Path, "Executor"]]:
+    """Yield an empty output directory. While it stays empty, the same command can resume."""
     from cellmesh.simulation.output import create_empty_directory
+    from cellmesh.sweep.executor import open_executor
 
     with select_output_directory(output_directory, default_name) as directory:
         create_empty_directory(directory)
-        yield directory
+        with open_executor(job_count, scheduler) as executor:
+            yield directory, executor
 
 
 def add_missing_messages(scenario: Scenario) -> Scenario:
@@ -109,6 +111,18 @@ def print_progress(result: "CaseResult") -> None:
     click.echo(f"Ran {description} in {result.summary['wall_time_s']:.0f} s", err=True)
 
 
+def list_broken_promises(results: Iterable["CaseResult"]) -> list[str]:
+    """Only a protocol that makes promises has an exit status."""
+    from cellmesh.analysis.checker import PROMISE_KEYS
+
+    return [
+        f"A promise is broken by {case.describe()}: "
+        + ", ".join(f"{key}={summary[key]}" for key in PROMISE_KEYS if summary[key])
+        for case, _, summary, exit_status in results
+        if exit_status
+    ]
+
+
 def finish_experiment(
     directory: Path,
     text: str,
@@ -116,13 +130,11 @@ def finish_experiment(
     contents: str = "Table, chart, and each run's options and summary",
 ) -> None:
     """Print and save `text`. Exit with status 1 if a protocol that makes promises broke one."""
-    from cellmesh.analysis.checker import BROKEN_PROMISE_EXIT_STATUS, PROMISE_KEYS
+    from cellmesh.analysis.checker import BROKEN_PROMISE_EXIT_STATUS
 
-    broken_results = [result for result in results if result.exit_status]
-    for case, _, summary, _ in broken_results:
-        counts = ", ".join(f"{key}={summary[key]}" for key in PROMISE_KEYS if summary[key])
-        text += f"\nA promise is broken by {escape_text(case.describe())}: {counts}"
+    broken_promises = list_broken_promises(results)
+    text = "\n".join([text, *map(escape_text, broken_promises)])
     (directory / TABLE_FILE_NAME).write_text(text + "\n", encoding="utf-8")
     click.echo(f"{text}\n\n{contents}: {directory}")
-    if broken_results:
+    if broken_promises:
         raise SystemExit(BROKEN_PROMISE_EXIT_STATUS)
