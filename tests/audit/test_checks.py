@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from audit import record
 from audit.checks.index import RecordIndex
+from audit.checks.liveness import check_last_writes
 from audit.report import check_record, report_record
 from cellmesh.client.model import (
     Cell,
@@ -26,9 +27,9 @@ NEW = Cell("new", Version(1, 0xA, 2), None)
 REPUBLISHED = Cell("new", Version(2, 0xB, 0), None)
 
 
-def create_view(name, status=None, state="alive", last_heard_s=None, last_known=None):
+def create_view(name, status=None, state="alive", last_heard_s=None, last_known=None, **fields):
     view = NodeView(0, name, "handheld", (), state, last_heard_s, None, None, None, status)
-    return replace(view, last_known=last_known and LateCells(status=last_known))
+    return replace(view, last_known=last_known and LateCells(status=last_known), **fields)
 
 
 class RecordBuilder:
@@ -43,6 +44,7 @@ class RecordBuilder:
         self.connections = dict.fromkeys(NODES, 0)
         self.inbox = []
         self.sends = []
+        self.lost_sends = []  # Not on the owner's present disk.
         self.status = None
         self.add_fault("start", 0, *NODES)
         for name in NODES:
@@ -58,7 +60,9 @@ class RecordBuilder:
         connection, is_owner = self.connections[name], name == "owner"
         inbox = self.inbox if name == "reader" else []
         view = create_view(name, self.status if is_owner else None)
-        sent_messages = [send.result for send in self.sends if is_owner]
+        sent_messages = [
+            send.result for send in self.sends if is_owner and send not in self.lost_sends
+        ]
         self.events.append(
             record.Connect(name, connection, time_s, view, sent_messages, len(inbox))
         )
@@ -287,6 +291,17 @@ def test_gap_from_number_0_covers_earlier_sessions(builder, first_number, later_
     assert builder.get_kinds() == expected
 
 
+def test_gap_from_number_0_does_not_cover_numbers_above_its_range(builder):
+    builder.send_message(680)
+    builder.send_message(690)
+    builder.restart_node("owner", 695)
+    sends = [builder.send_message(700 + index, session_id=0xB) for index in range(128)]
+    builder.add_inbox_item(InboxGap(1, 900, "owner", 0, 0xB, 0, 1))
+    for send in sends:
+        builder.deliver_message(900, send)
+    assert builder.get_kinds() == {"silent_loss", "not_converged"}
+
+
 def test_restored_value_that_displaces_a_later_write_is_reported(builder):
     builder.poll_node(690, NEW)
     builder.status = replace(REPUBLISHED, value="old")
@@ -475,10 +490,37 @@ def test_reordering_across_disk_loss_needs_reset_notice(builder, has_notice, is_
     assert builder.get_kinds() == expected
 
 
-def test_reset_notice_must_precede_the_overtaking_message(builder):
+@pytest.mark.parametrize(
+    ("circumstance", "expected"),
+    [
+        (None, {"reordered_across_disk_loss"}),
+        ("reader knew an earlier message", {"message_reordered"}),
+        ("restored disk has the message", {"message_reordered"}),
+        ("notice follows both", {"message_reordered"}),
+        ("unmarked", {"reordered_across_disk_loss", "late_mark_missing"}),
+    ],
+)
+def test_reset_notice_follows_the_overtaking_message_only_for_an_unseen_fork(
+    builder, circumstance, expected
+):
+    if circumstance == "reader knew an earlier message":
+        builder.deliver_message(681, builder.send_message(680))
     first = builder.send_message(690)
-    builder.restart_node("owner", 700, "wipe")
+    if circumstance != "restored disk has the message":
+        builder.lost_sends += builder.sends
+    builder.restart_node("owner", 700, "restore")
     builder.deliver_message(711, builder.send_message(710))
+    if circumstance != "notice follows both":
+        builder.deliver_reset(712)
+    builder.deliver_message(712, first, is_order_unknown=circumstance != "unmarked")
+    builder.deliver_reset(713)
+    assert builder.get_kinds() == expected
+
+
+def test_reset_notice_does_not_excuse_reordering_within_the_lost_run(builder):
+    first, second = builder.send_message(680), builder.send_message(690)
+    builder.restart_node("owner", 700, "wipe")
+    builder.deliver_message(711, second)
     builder.deliver_reset(712)
     builder.deliver_message(712, first, is_late=True)
     assert builder.get_kinds() == {"message_reordered"}
@@ -578,6 +620,26 @@ def test_gone_state_survives_the_readers_restart(builder, disk_action, expected)
     builder.poll_node(730, None, state="catching_up")
     builder.add_fault("start", 2000, "owner")
     assert builder.get_kinds() == expected
+
+
+@pytest.mark.parametrize(
+    ("is_withdrawn", "arrived_status", "expected"),
+    [
+        (False, NEW, {"last_write_announced_missing"}),
+        (True, NEW, {"last_write_announced_missing"}),
+        (False, OLD, {"last_write_never_arrived"}),
+        (True, OLD, {"last_write_never_arrived", "last_write_not_shown"}),
+    ],
+)
+def test_last_status_that_is_announced_as_missing_must_arrive(
+    builder, is_withdrawn, arrived_status, expected
+):
+    builder.add_fault("stop", 700, "owner")
+    builder.stream_view(705, OLD)
+    builder.stream_view(710, None, state="gone", last_known=OLD, is_last_write_missing=True)
+    fields = {"last_known": arrived_status, "is_last_write_missing": not is_withdrawn}
+    builder.stream_view(720, None, state="gone", **fields)
+    assert {finding.kind for finding in check_last_writes(RecordIndex(builder.events))} == expected
 
 
 @pytest.mark.parametrize(("status", "expected"), [(NEW, set()), (OLD, {"last_write_not_shown"})])
