@@ -260,3 +260,13 @@ def test_message_without_a_body_is_excused_only_if_destroyed_unacknowledged(hist
     history.restart(0, 20, None if case == "restart" else "wipe")
     history.deliver(1, 31, history.send(0, 30, "node-1"))
     assert ("loss_without_gap_notice" in count_violations(history)) is is_lost
+
+
+@pytest.mark.parametrize(("delivered_s", "count"), [(11, 0), (13, 1), (None, 1)])
+def test_confirmation_before_delivery_is_reported(history, delivered_s, count):
+    message = history.send(0, 10)
+    history.deliver(2, 11, message)
+    history.record(0, 12, "confirmations", message, [1, 2])
+    if delivered_s:
+        history.deliver(1, delivered_s, message)
+    assert count_violations(history) == ({"confirmation_without_delivery": 1} if count else {})

@@ -90,9 +90,7 @@ def test_sets_renew_a_weak_reader_while_another_partition_ages(ridge, ben):
         state.note_alive([owner], NOW_US - age_s * SECOND_US, NOW_US)
     liveness = ridge.create_liveness(NOW_US)
     liveness.relay_count, mesh_us = 20, ridge.mesh_us + NOW_US
-    liveness.note_turn(
-        [LivenessSet(mesh_us // LIVENESS_STEP_US - 1, range(640), ())], 20, mesh_us
-    )
+    liveness.note_turn([LivenessSet(mesh_us // LIVENESS_STEP_US - 1, range(640), ())], 20, mesh_us)
     reader = ben.create_liveness(NOW_US)
     for _ in range(400):
         body = ridge.create_body(now_us=NOW_US)

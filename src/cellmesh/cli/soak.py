@@ -98,6 +98,12 @@ def report_outcomes(
     show_default=True,
     help="Stop after this many failed seeds; 0 for no limit.",
 )
+@click.option(
+    "--fire-day",
+    "is_fire_day",
+    is_flag=True,
+    help="Add urgent messages, confirmed orders and emergencies.",
+)
 @click.option("--reduce", "should_reduce", is_flag=True, help="Minimize each failure's faults.")
 @click.option("--faults", metavar="N,N|none", help="For one seed: apply only these faults.")
 @click.option(
@@ -115,6 +121,7 @@ def soak_command(
     job_count: int | None,
     scheduler: str | None,
     max_failure_count: int,
+    is_fire_day: bool,
     should_reduce: bool,
     faults: str | None,
     output_directory: Path | None,
@@ -136,9 +143,10 @@ def soak_command(
         raise InputError("--faults and --output need a single --seed")
     fault_numbers = None
     if faults is not None:
-        fault_numbers = parse_fault_numbers(faults, len(CaseKey(first_seed).create_case().faults))
+        case = CaseKey(first_seed, is_fire_day=is_fire_day).create_case()
+        fault_numbers = parse_fault_numbers(faults, len(case.faults))
     seeds = itertools.islice(iterate_seeds(first_seed, sizes), seed_count)
-    keys = (CaseKey(each, protocol, fault_numbers) for each in seeds)
+    keys = (CaseKey(each, protocol, fault_numbers, is_fire_day) for each in seeds)
     if output_directory is not None:
         if scheduler is not None:
             raise InputError("--output keeps a run of this machine, so it excludes --scheduler")

@@ -5,6 +5,7 @@ import traceback
 from pathlib import Path
 
 from cellmesh.analysis.history.reading import History
+from cellmesh.analysis.truth.run import Run
 from cellmesh.protocol.interface import NodeFactory
 from cellmesh.scenario.model import Action, to_microseconds
 from cellmesh.simulation.provisioning import create_rng
@@ -14,6 +15,7 @@ from cellmesh.soak.case import ALL_SCRIPTS, SoakCase
 from cellmesh.soak.context import FaultContext
 from cellmesh.soak.convergence import check_convergence
 from cellmesh.soak.findings import Finding
+from cellmesh.soak.fire_day import check_confirmations
 from cellmesh.soak.injection_check import InjectionResult, check_injected_frames
 
 LATE_PARTITION_DELAY_S = 100  # From the end of the faults.
@@ -85,6 +87,8 @@ def run_case(
         findings += (Finding(each.kind, str(each)) for each in result.stuck_copies)
         radio = simulation.provisionings[0].network.radio
         findings += check_convergence(result, radio, output_directory)
+        if any(message.flags for message in case.scenario.messages):
+            findings += check_confirmations(Run(History(output_directory)))
     except Exception as error:
         findings.append(describe_exception(error))
         (output_directory / ERROR_FILE_NAME).write_text(traceback.format_exc(), encoding="utf-8")
