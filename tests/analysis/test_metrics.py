@@ -23,6 +23,24 @@ def test_direct_message_weighs_as_much_as_a_broadcast(history):
     assert summary["message_delivery_ratio"] == 1
 
 
+def test_flagged_messages_have_figures_of_their_own(history):
+    history.deliver(1, 490, history.send(0, 450, "node-1"))
+    urgent = history.send(0, 500, "node-1")
+    history.record(0, 500, "flags", True, True)
+    history.deliver(1, 503, urgent)
+    history.record(0, 505, "receipt", urgent)
+    order = history.send(0, 600)
+    history.record(0, 600, "flags", False, True)
+    history.deliver(1, 601, order)
+    history.deliver(2, 602, order)
+    history.record(0, 650, "confirmations", order, [2])
+    summary = history.check().summary
+    assert summary["urgent_delay_s"] == {"p50": 3, "max": 3, "sample_count": 1}
+    expected = {"p50": 5, "p95": None, "max": None, "sample_count": 3}
+    assert summary["confirmation_delay_s"] == expected
+    assert summary["message_delay_s"]["sample_count"] == 4
+
+
 def test_refused_message_is_infinite_and_a_skipped_one_is_counted(history):
     history.record(0, 500, "refused_send", "node-1", "ring is full")
     history.record(0, 501, "skipped_send", "node-1", "paused")

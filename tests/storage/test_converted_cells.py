@@ -1,4 +1,4 @@
-"""Cells of record formats 1 to 5, and the conversion as a whole."""
+"""Cells of record formats 1 to 6, and the conversion as a whole."""
 
 import contextlib
 
@@ -9,10 +9,16 @@ from cellmesh.live.cell_mirror import CellMirror
 from cellmesh.live.node_store import NodeStore
 from cellmesh.protocol.core.node_state import RECORD_FORMAT_VERSION
 from cellmesh.protocol.core.records import (
+    EMERGENCY,
+    END,
+    LOSS,
     MEMBER,
     POSITION,
     ROW_KINDS,
     STATUS,
+    Cell,
+    Message,
+    compute_fingerprint,
     create_copy,
 )
 from cellmesh.protocol.effects import StoreRecord
@@ -126,6 +132,32 @@ def test_walk_in_has_the_same_identity_in_every_format():
 def test_unreadable_records_are_refused(values, cause):
     with pytest.raises(StoreError, match=cause):
         Core("ana", values)
+
+
+def test_format_6_keeps_its_cells_and_messages():
+    dee, status = NODES["dee"].member, (1, 3, 5_000, "resting")
+    identity = (dee.name, dee.kind.value, dee.channels, dee.public_key)
+    text_hash = compute_fingerprint((None, status)) % (2**20 - 1) + 1
+    message = (1, 77, 1, 4_000, 77, 2, 0, (), b"body")
+    core = Core(
+        "ana",
+        {
+            "format": 6,
+            "own/4": (9_000, (None, None, 0), 9_000, False, None),
+            "own/8": (8_000, None, 8_000, False, None),
+            "cells/1/3": status,
+            "cells/1/4": (1, 4, 6_000, (None, None, text_hash)),
+            "cells/4/5": (4, 5, 1_000, identity),
+            "messages/1/77/1": message,
+        },
+    )
+    state = core.state
+    assert not any(state.store.cells[EMERGENCY])
+    assert [state.store.cells[kind][0].stamp for kind in (END, LOSS)] == [9_000, 8_000]
+    assert state.store.cells[END][1] == Cell(1, END, 6_000, (None, None, text_hash))
+    assert not state.view_owner(NODES["ben"].member, 0).is_last_write_missing
+    assert state.directory.get_member(4) == dee
+    assert state.store.get_record(message[:3]) == Message(*message, False, False, None)
 
 
 def open_store(store):
