@@ -34,7 +34,7 @@ def test_sets_of_a_cold_start_cover_every_heard_owner_and_then_stop(ridge):
 def test_set_covers_the_owners_that_overheard_sets_omitted(ridge, exposed_span):
     liveness = create_liveness(ridge)
     item = LivenessSet(ridge.mesh_us // LIVENESS_STEP_US + 5, exposed_span, ())
-    liveness.note_turn([item], 3, ridge.mesh_us + NOW_US)
+    liveness.risks.note_turn([item], 3, ridge.mesh_us + NOW_US)
     (item,) = list_sets(ridge, liveness)
     assert item.span[len(item.span) // 2] not in exposed_span
 

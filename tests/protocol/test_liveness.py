@@ -6,9 +6,9 @@ import pytest
 
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.core.records import TELEMETRY
-from cellmesh.protocol.core.rows import Form
+from cellmesh.protocol.core.rows import TICK_US, Form, Row
 from cellmesh.protocol.sync.reporter import MAX_UNECHOED_COUNT, Reporter
-from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
+from cellmesh.protocol.wire.frames import Rows
 from cellmesh.scenario.editing import truncate_scenario
 from cellmesh.scenario.loading import load_scenario
 from cellmesh.simulation.setup import RunSetup
@@ -82,7 +82,7 @@ def test_evidence_from_a_set_without_ages_is_forwarded_in_the_next_minute(ridge,
 
 
 def test_sets_renew_a_weak_reader_while_another_partition_ages(ridge, ben):
-    """The relays' rows have served most readers, so no owner's expiry risk calls for a set."""
+    """The rows of three turns have served the next relays, but not a reader that hears few."""
     state, rng = ridge.state, random.Random(1)
     fresh_owners = set(rng.sample(OWNERS, len(OWNERS) // 2))
     for owner in OWNERS:
@@ -90,9 +90,11 @@ def test_sets_renew_a_weak_reader_while_another_partition_ages(ridge, ben):
         state.note_alive([owner], NOW_US - age_s * SECOND_US, NOW_US)
     liveness = ridge.create_liveness(NOW_US)
     liveness.relay_count, mesh_us = 20, ridge.mesh_us + NOW_US
-    liveness.note_turn(
-        [LivenessSet(mesh_us // LIVENESS_STEP_US - 1, range(640), ())], 20, mesh_us
+    rows = tuple(
+        Row(owner, Form.HEARTBEAT, mesh_us // TICK_US - 4) for owner in sorted(fresh_owners)
     )
+    liveness.risks.note_turn([Rows(rows)], 3, mesh_us)
+    assert liveness.compute_gains(NOW_US).max() < 1
     reader = ben.create_liveness(NOW_US)
     for _ in range(400):
         body = ridge.create_body(now_us=NOW_US)

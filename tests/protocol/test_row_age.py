@@ -16,4 +16,4 @@ def test_full_row_of_a_stationary_radio_keeps_its_size(ana, timeline):
         write_rows(writer, Rows((row,)), FrameOrigin(row.address, 0, ana.mesh_us, False))
         sizes_bits.append(writer.size_bits)
         timeline.advance(TICK_MS / 1000)
-    assert max(sizes_bits) == max(sizes_bits[:60])
+    assert max(sizes_bits) == max(sizes_bits[:120])

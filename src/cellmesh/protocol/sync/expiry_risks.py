@@ -17,8 +17,10 @@ from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, Item, LivenessSet, R
 UNIT_RISK_AGE_STEPS = 6  # With older evidence, a reader that is cut off soon reports falsely.
 DOUBLING_STEPS = 1.5
 MAX_AGE_STEPS = 12  # Also stands for no evidence.
-RELAY_MISS_SHARE = 0.35  # Of the next relays. Heartbeats bring them the evidence.
-READER_MISS_SHARE = 0.55  # Of the weakest readers. Only sets can be repeated often enough for them.
+# The audiences. Heartbeats bring evidence to the next relays. Only sets are short enough to be
+# repeated until the weakest readers have it.
+RELAYS, WEAK_READERS = range(2)
+MISS_SHARES = np.array([[0.35], [0.55]])  # Of each audience, in one turn.
 
 
 def _compute_risks(ages_steps: ArrayLike) -> NDArray[np.float64]:
@@ -26,9 +28,9 @@ def _compute_risks(ages_steps: ArrayLike) -> NDArray[np.float64]:
 
 
 class ExpiryRisks:
-    def __init__(self, miss_share: float) -> None:
-        self._miss_share = miss_share
-        self._risks = np.full(MAX_NODE_COUNT, _compute_risks(1))  # Timeouts start at a boot.
+    def __init__(self) -> None:
+        # By audience and address. Timeouts start at a boot.
+        self._risks = np.full((len(MISS_SHARES), MAX_NODE_COUNT), _compute_risks(1))
         self._step = -1  # Of the mesh clock, at which `_risks` hold.
 
     def note_turn(self, items: Iterable[Item], exposure: float, mesh_us: int) -> None:
@@ -43,14 +45,18 @@ class ExpiryRisks:
                 for address, _, tick, *_ in item.rows:
                     steps[address] = max(steps[address], tick * TICK_US / LIVENESS_STEP_US)
         addresses = np.flatnonzero(steps > self._step - MAX_AGE_STEPS)
-        gains = self._risks[addresses] - _compute_risks(self._step - steps[addresses])
-        self._risks[addresses] -= np.maximum(0, gains) * (1 - self._miss_share**exposure)
+        gains = self._risks[:, addresses] - _compute_risks(self._step - steps[addresses])
+        self._risks[:, addresses] -= np.maximum(0, gains) * (1 - MISS_SHARES**exposure)
 
-    def compute_gains(self, steps: NDArray[np.int64], frame_step: int) -> NDArray[np.float64]:
+    def compute_gains(
+        self, audience: int, steps: NDArray[np.int64], frame_step: int
+    ) -> NDArray[np.float64]:
         """Return the risks that evidence of `steps` would remove. A step of -1 is no evidence."""
         self._advance_to(frame_step)
         ages_steps = np.minimum(frame_step - steps, MAX_AGE_STEPS)
-        gains: NDArray[np.float64] = self._risks[: len(steps)] - _compute_risks(ages_steps)
+        gains: NDArray[np.float64] = self._risks[audience, : len(steps)] - _compute_risks(
+            ages_steps
+        )
         return gains.clip(min=0)
 
     def _advance_to(self, step: int) -> None:

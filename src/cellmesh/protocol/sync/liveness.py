@@ -5,8 +5,6 @@ A set without ages omits them, so it can be newer.
 Steps are rounded alike on all relays, so evidence loses nothing more from relay to relay.
 """
 
-from collections.abc import Sequence
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -16,9 +14,9 @@ from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
-from cellmesh.protocol.sync.expiry_risks import READER_MISS_SHARE, RELAY_MISS_SHARE, ExpiryRisks
+from cellmesh.protocol.sync.expiry_risks import RELAYS, WEAK_READERS, ExpiryRisks
 from cellmesh.protocol.wire.frame_codec import FrameBody
-from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, Item, LivenessSet
+from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 
 LIVENESS_SIZE_BITS = 100
 # An older set is shorter, because it has fewer exceptions. One of this age still has a third of the
@@ -28,16 +26,10 @@ SAFE_AGE_STEPS = 4  # Newer sets are sent less often: the rows have brought near
 # A set of this age may take one bit for each owner. With older evidence, a reader that leaves the
 # range would report owners as gone after half of the timeout.
 URGENT_AGE_STEPS = 6
-USELESS_AGE_STEPS = 8  # Among many relays, nearly every reader has newer evidence than such a set.
-REPLACEMENT_AGE_STEPS = URGENT_AGE_STEPS - 1  # Of the set without ages that is sent instead,
-REPLACEMENT_SHARE = 0.75  # in this share of the turns. The others tell stale owners their lags.
 MIN_GAIN_PER_BIT = 0.1  # The expiry risk that a set without ages must remove.
 EXCEPTION_SIZE_BITS = 5  # Beside the logarithm of the distance to the previous one.
 LAG_SIZE_BITS = 3  # Of those. A set in which no exception has a lag omits them.
 HEADER_SIZE_BITS = 28
-SENDER_COUNT = 6  # Of the relays that a node hears, so many send a set in a lap.
-SENDER_AGE_RANGE_STEPS = (5, 9)  # Over these ages of a set with lags, ever fewer relays send it.
-AGED_SET_RELAY_COUNT = 7
 MAX_PART_COUNT = 16  # Then a reader hears of each owner about once in a step, whatever it costs.
 # Under a duty cycle limit, a relay renews the evidence that it last sent once that has this age,
 RENEWAL_AGE_STEPS = 6
@@ -87,8 +79,7 @@ class Liveness:
         self._state = state
         self._grid = get_slot_grid(context.network)
         self.relay_count = 0  # The other relays that this node hears.
-        self._relay_risks = ExpiryRisks(RELAY_MISS_SHARE)
-        self._reader_risks = ExpiryRisks(READER_MISS_SHARE)
+        self.risks = ExpiryRisks()
         self._merged_masks: dict[int, int] = {}  # By step: the owners that sets have dated to it.
         self._sent_steps: NDArray[np.int64] | None = None  # By owner, of the last exact set.
 
@@ -109,10 +100,6 @@ class Liveness:
         for address, lag in item.exceptions:
             if lag and heard_us[address] < (time_us := evidence_us - lag * LIVENESS_STEP_US):
                 self._state.note_alive((address,), time_us, now_us)
-
-    def note_turn(self, items: Sequence[Item], exposure: float, mesh_us: int) -> None:
-        self._relay_risks.note_turn(items, exposure, mesh_us)
-        self._reader_risks.note_turn(items, exposure, mesh_us)
 
     def add_set(self, body: FrameBody, now_us: int, message_bits: int = 0) -> None:
         """Add a set without ages if readers need one, or else the newest with ages that fits.
@@ -138,23 +125,12 @@ class Liveness:
         is_starting = now_us < MAX_AGE_STEPS * LIVENESS_STEP_US  # Its evidence is incomplete.
         if self._add_partial_set(body, steps, max_size_bits) or is_starting:
             return
-        if self.relay_count >= AGED_SET_RELAY_COUNT:
+        if self.relay_count > MAX_SPARSE_COUNT:  # Evidence crosses few hops, so it needs no ages.
             return
-        # Many relays send the same set. Fewer and longer ones take as many bits, and are newer.
-        share = min(1, SENDER_COUNT / (1 + self.relay_count))
-        limits_bits = min(LIVENESS_SIZE_BITS / share, max_size_bits), max_size_bits
+        limits_bits = LIVENESS_SIZE_BITS, max_size_bits
         step, size_bits = _choose_step(steps, frame_step, limits_bits)
-        age = frame_step - step
-        share = np.interp(age, SENDER_AGE_RANGE_STEPS, (share, share**2))
-        if rng.random() > share * min(age / SAFE_AGE_STEPS, 1) ** 2:
+        if rng.random() > min((frame_step - step) / SAFE_AGE_STEPS, 1) ** 2:
             return
-        is_useless = age >= USELESS_AGE_STEPS and self.relay_count >= SENDER_COUNT
-        if is_useless and rng.random() < REPLACEMENT_SHARE:
-            # Many silent owners have aged the set. A weak reader, which misses most rows, needs
-            # a newer one, although the expiry risks do not show that.
-            step = frame_step - REPLACEMENT_AGE_STEPS
-            steps = np.where(steps < step, -1, step)
-            size_bits = _estimate_size_bits(steps, step)
         part_count = min(int(size_bits // (max_size_bits - HEADER_SIZE_BITS)) + 1, MAX_PART_COUNT)
         while part_count <= end:
             span = _get_span(end, rng.randrange(part_count), part_count)
@@ -195,7 +171,7 @@ class Liveness:
     def compute_gains(self, now_us: int) -> NDArray[np.float64]:
         """Return, by address, the expiry risk that this node's evidence would remove."""
         frame_step = (now_us + self._clock.offset_us) // LIVENESS_STEP_US
-        return self._relay_risks.compute_gains(self._compute_steps(now_us), frame_step)
+        return self.risks.compute_gains(RELAYS, self._compute_steps(now_us), frame_step)
 
     def _add_partial_set(
         self, body: FrameBody, steps: NDArray[np.int64], max_size_bits: int
@@ -205,7 +181,7 @@ class Liveness:
         best_gain, best_choice = MIN_GAIN_PER_BIT, None
         for step in range(max(0, frame_step - MAX_AGE_STEPS + 1), frame_step):
             set_steps = np.where(steps < step, -1, step)
-            gains = self._reader_risks.compute_gains(set_steps, frame_step)
+            gains = self.risks.compute_gains(WEAK_READERS, set_steps, frame_step)
             if gains.sum() <= best_gain * HEADER_SIZE_BITS:
                 continue
             size_bits = _estimate_size_bits(set_steps, step)
@@ -227,7 +203,7 @@ class Liveness:
 
     def _add_to_turn(self, body: FrameBody, item: LivenessSet, reserved_bits: int) -> bool:
         if is_added := body.add_item(item, None, reserved_bits):
-            self.note_turn([item], 1, body.origin.time_us)
+            self.risks.note_turn([item], 1, body.origin.time_us)
         return is_added
 
     def _compute_steps(self, now_us: int) -> NDArray[np.int64]:
@@ -236,6 +212,6 @@ class Liveness:
         heard_us[self._context.address] = now_us
         is_live = heard_us > now_us - GONE_TIMEOUT_US
         end = int(np.flatnonzero(is_live)[-1]) + 1
-        if self.relay_count >= MAX_SPARSE_COUNT:  # An unheard owner must see that it is omitted.
+        if self.relay_count > MAX_SPARSE_COUNT:  # An unheard owner must see that it is omitted.
             end = max(end, self._grid.owner_count)
         return np.where(is_live, (heard_us + self._clock.offset_us) // LIVENESS_STEP_US, -1)[:end]

@@ -140,11 +140,11 @@ class Relay:
 
     def note_heard_turn(self, frame: Frame, exposure: float) -> None:
         if self.queue.has_parallel_paths():
-            self._liveness.note_turn(frame.items, exposure, frame.origin.time_us)
+            self._liveness.risks.note_turn(frame.items, exposure, frame.origin.time_us)
 
     def note_sent_turn(self, body: FrameBody, slot: int) -> None:
         row_items = [item for item in body.items if isinstance(item, Rows)]
-        self._liveness.note_turn(row_items, 1, body.origin.time_us)
+        self._liveness.risks.note_turn(row_items, 1, body.origin.time_us)
         contents = [item.content for item in body.items if isinstance(item, Update)]
         keys = [each.key for each in contents if isinstance(each, Record)]
         self._sent_turns.append((self._grid.count_slots(SlotKind.TURN, slot), keys))
