@@ -221,7 +221,7 @@ class History:
                     receiver.receive_all(sender)
                     self.check_nodes()
 
-    def heal_and_check(self, exchange_interval_s=40):
+    def heal_and_check(self):
         if self.owner.state.is_ended:
             self.restart_node("ana")
         self.log.append("heal")
@@ -230,7 +230,7 @@ class History:
             if not node.state.clock.is_set:
                 node.state.note_clock(None, node.now_us)
         for _ in range(3):
-            self.timeline.advance(exchange_interval_s)
+            self.timeline.advance(40)
             self.exchange_all()
         while any(
             each.state.list_missing_messages(self.owner.address, False)
@@ -265,9 +265,6 @@ class History:
         return max((self.writes[cell.copy.value][0] for cell in cells), default=None)
 
 
-HELD_BACK_CASES = [(RING_SIZE, 437), (4, 2165), (4, 2250)]  # The ring size and the seed.
-
-
 @pytest.mark.parametrize(
     "seeds", [range(100), pytest.param(range(100, 3000), marks=pytest.mark.slow)], ids=str
 )
@@ -277,27 +274,17 @@ def test_random_history_keeps_the_promises(
     provisionings, monkeypatch, has_lost_disks, ring_size, seeds
 ):
     """Either the wall clocks are arbitrary and the disks are kept, or the reverse."""
-    seeds = [each for each in seeds if (ring_size, each) not in HELD_BACK_CASES or has_lost_disks]
     run_histories(provisionings, monkeypatch, has_lost_disks, ring_size, seeds)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/core.md#open")
-@pytest.mark.parametrize(("ring_size", "seed"), HELD_BACK_CASES)
+@pytest.mark.parametrize(("ring_size", "seed"), [(RING_SIZE, 437), (4, 2165), (4, 2250)])
 def test_cell_from_a_third_clock_is_accepted_within_two_minutes(
     provisionings, monkeypatch, ring_size, seed
 ):
     run_histories(provisionings, monkeypatch, False, ring_size, [seed])
 
 
-@pytest.mark.parametrize(("ring_size", "seed"), HELD_BACK_CASES)
-def test_history_with_a_held_back_cell_keeps_the_other_promises(
-    provisionings, monkeypatch, ring_size, seed
-):
-    """The expected failure above stops before the checks of the messages."""
-    run_histories(provisionings, monkeypatch, False, ring_size, [seed], exchange_interval_s=400)
-
-
-def run_histories(provisionings, monkeypatch, has_lost_disks, ring_size, seeds, **heal_options):
+def run_histories(provisionings, monkeypatch, has_lost_disks, ring_size, seeds):
     for name, module in list(sys.modules.items()):
         if name.startswith("cellmesh.protocol.core.") and hasattr(module, "RING_SIZE"):
             monkeypatch.setattr(module, "RING_SIZE", ring_size)
@@ -306,7 +293,7 @@ def run_histories(provisionings, monkeypatch, has_lost_disks, ring_size, seeds, 
         try:
             for _ in range(history.rng.randint(5, 50)):
                 history.run_action()
-            history.heal_and_check(**heal_options)
+            history.heal_and_check()
         except Exception as error:
             error.add_note("\n".join([f"{seed=}", *history.log]))
             raise

@@ -78,3 +78,15 @@ def test_pause_does_not_count_as_isolation(ana, ben, timeline, pause_s):
     timeline.now_us += pause_s * SECOND_US  # No timer runs.
     timeline.advance(60)
     assert ben.take_inbox_entries() == []
+
+
+def test_reader_gives_up_only_while_a_relay_still_lacks_the_message(ana, ben, ridge, timeline):
+    """The relay may have got it since its last request."""
+    ben.merge_records(send_two_messages(ana, ben)[1])
+    ben.synchronize_clocks(ridge)
+    assert ben.wait_with_relay(ridge, ben.grid.catch_up_us // SECOND_US - 30) == []
+    for _ in range(12):
+        timeline.advance(10)
+        ben.synchronize_clocks(ridge)
+    assert ben.take_inbox_entries() == []
+    assert ben.wait_with_relay(ridge, 20) == EXPECTED_GAP

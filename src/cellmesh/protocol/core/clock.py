@@ -1,7 +1,8 @@
 """The mesh clock: a logical clock that runs at the rate of real time and never goes back.
 
-A node adopts any later clock that it hears. Only one that hears none starts from its wall clock,
-so a wrong wall clock moves no mesh in range. The clock numbers slots and stamps writes.
+A node adopts any later clock that it hears. It starts from its wall clock only if it hears none, or
+one that no wall clock has set, so a wrong wall clock moves no dated mesh in range. The clock
+numbers slots and stamps writes.
 Ages are kept on the monotonic clock, so a jump changes none.
 """
 
@@ -32,6 +33,12 @@ class MeshClock:
         self.offset_us += jump_us
         self.is_set = True
         return jump_us
+
+    def choose_time(self, heard_us: int | None, now_us: int) -> int:
+        """Return the mesh time to adopt at `now_us`. `heard_us` is another node's, if any."""
+        wall_us = (self.boot_wall_us or 0) - WALL_MARGIN_US + now_us
+        is_wall_better = heard_us is not None and heard_us < MAX_UNDATED_US <= wall_us
+        return wall_us if heard_us is None or (is_wall_better and not self.is_set) else heard_us
 
     def compute_stamp(self, time_us: int, resolution_ms: int, boot_us: int = 0) -> int:
         """Return the stamp, in milliseconds, of a write at `time_us`. It is not before the boot."""

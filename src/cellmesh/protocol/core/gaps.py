@@ -4,10 +4,11 @@ A message that a whole ring follows is given up at once. No reader can prove tha
 other, so that needs a timeout, which runs only while no holder is in prospect.
 """
 
+from collections.abc import Mapping
 from itertools import chain
 from typing import NamedTuple
 
-from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
+from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.core.directory import Directory
 from cellmesh.protocol.core.inbox import Hole, Inbox
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US, Presence
@@ -27,6 +28,38 @@ class MissingMessages(NamedTuple):
     def includes_link(self, link: Link) -> bool:
         return link[1] in self.numbers and self.session_id in (None, link[0])
 
+    def select_messages(self, ring: Mapping[Link, Message]) -> list[Message]:
+        """Return the requested messages of `ring`, lowest first.
+
+        The requester cannot know where a named session starts, so its lower numbers are those of
+        the sessions that it continues.
+        """
+        named = [each for each in ring.values() if each.session_id == self.session_id]
+        first = min(named, key=lambda each: each.number, default=None)
+        if first is not None and _has_sibling(ring, (first.session_id, self.numbers[-1]), first):
+            first = None
+        selected = (
+            each
+            for each in ring.values()
+            if self.includes_link(each.link)
+            or (
+                first is not None
+                and each.number in self.numbers
+                and each.number < first.number
+                and each.chain_id == first.chain_id
+                and each.stamp >= 0
+            )
+        )
+        return sorted(selected, key=lambda each: each.rank)
+
+
+def _has_sibling(ring: Mapping[Link, Message], link: Link, member: Message) -> bool:
+    """Return whether a restore has given the number of `link` twice in the chain of `member`."""
+    return any(
+        each.number == link[1] and each.session_id != link[0] and each.chain_id == member.chain_id
+        for each in ring.values()
+    )
+
 
 class GapPolicy:
     def __init__(
@@ -43,7 +76,8 @@ class GapPolicy:
         self._presence = presence
         self._inbox = inbox
         self._awaited_us: dict[int, dict[Link, int]] = {}  # By sender and hole: since when.
-        self._lacked_us: dict[tuple[int, Link], int] = {}  # When a relay last lacked each too.
+        # The holes, with their senders, that a relay has lacked too since the last review.
+        self._lacked_holes: set[tuple[int, Link]] = set()
         self._reviewed_us = 0
         # By sender: when a frame last had an old message of it, which is a sign of repair.
         self._repaired_us: dict[int, int] = {}
@@ -54,9 +88,9 @@ class GapPolicy:
         if sent_us < now_us - self.timeout_us:
             self._repaired_us[-1 if is_new else sender] = now_us
 
-    def note_lacked_messages(self, missing: MissingMessages, now_us: int) -> None:
+    def note_lacked_messages(self, missing: MissingMessages) -> None:
         for link in filter(missing.includes_link, self._awaited_us.get(missing.sender, ())):
-            self._lacked_us[missing.sender, link] = now_us
+            self._lacked_holes.add((missing.sender, link))
 
     def list_missing_messages(self, sender: int, needs_all: bool) -> list[MissingMessages]:
         """Return what the messages for this reader wait for, or with `needs_all`, any message."""
@@ -64,18 +98,33 @@ class GapPolicy:
         blocked = inbox.blocked_messages.get(sender, [])
         max_number = max((each.number for each in blocked), default=0)
         links: set[Link] = set()
-        for hole in inbox.list_holes([m for m in blocked if needs_all or inbox.is_addressed(m)]):
+        holes = inbox.list_holes(list(filter(inbox.is_addressed, blocked)))
+        if needs_all:
+            holes += (each for each in inbox.list_holes(blocked) if not self._seems_evicted(each))
+        for hole in dict.fromkeys(holes):
             is_missing = hole.link not in ring or hole.message.body is None
             if is_missing and not self._is_below_ring(hole):
                 session_id, number = hole.link
                 links.add(hole.link)
                 min_number = max(max_number, number) - RING_SIZE + 1
-                for lower in range(
-                    number - 1, max(inbox.find_hole_start(hole), min_number) - 1, -1
-                ):
-                    if (session_id, lower) in ring:
-                        break
-                    links.add((session_id, lower))
+                is_chain_unique = hole.message.stamp >= 0 and not (
+                    hole.is_recovered or _has_sibling(ring, hole.link, hole.message)
+                )
+                starts = (
+                    each.number + 1
+                    for each in ring.values()
+                    if each.number < number
+                    and (
+                        each.session_id == session_id
+                        or (
+                            is_chain_unique
+                            and each.chain_id == hole.message.chain_id
+                            and each.stamp >= 0
+                        )
+                    )
+                )
+                start = max(inbox.find_hole_start(hole), min_number, *starts)
+                links.update((session_id, lower) for lower in range(start, number))
         held_numbers = {link[1] for link in ring.keys() - links}
         is_ambiguous = any(link[1] in held_numbers for link in links)
         groups: dict[int | None, set[int]] = {}
@@ -121,9 +170,7 @@ class GapPolicy:
             if hole:
                 self._awaited_us[sender] = since_us
         self.next_review_us = now_us + REVIEW_INTERVAL_US if self._awaited_us else NEVER_US
-        self._lacked_us = {
-            key: each for key, each in self._lacked_us.items() if key[0] in self._awaited_us
-        }
+        self._lacked_holes.clear()
 
     def _find_first_hole(self, sender: int) -> Hole | None:
         blocked = self._inbox.blocked_messages.get(sender, ())
@@ -135,6 +182,16 @@ class GapPolicy:
         session_id, number = hole.link
         return self._store.is_below_ring(
             hole.message._replace(session_id=session_id, number=number, stamp=hole.max_stamp)
+        )
+
+    def _seems_evicted(self, hole: Hole) -> bool:
+        """Return whether the ring is full, and has no lower message of the missing one's session.
+
+        After a lost disk no reader may ever have proof. This only ends requests on others' behalf.
+        """
+        ring, (session_id, number) = self._store.rings[hole.message.owner], hole.link
+        return len(ring) >= RING_SIZE and not any(
+            link[0] == session_id and link[1] <= number for link in ring
         )
 
     def _may_give_up(self, hole: Hole, since_us: int, heard_us: int, now_us: int) -> bool:
@@ -154,5 +211,6 @@ class GapPolicy:
         signs = chain(presence.returned_us.items(), self._repaired_us.items())
         prospect_us = max((time_us for address, time_us in signs if address != sender), default=0)
         prospect_us = min(prospect_us, since_us + GONE_TIMEOUT_US)
-        lacked_us = self._lacked_us.get((sender, hole.link), DISTANT_PAST_US)
-        return now_us > max(since_us, prospect_us) + timeout_us and lacked_us > now_us - timeout_us
+        # The relays may have got it since an earlier request, and this reader missed the answer.
+        is_lacked = (sender, hole.link) in self._lacked_holes
+        return now_us > max(since_us, prospect_us) + timeout_us and is_lacked

@@ -6,7 +6,8 @@ clients get right answers, provided that each time it is given is a lower bound.
 The transport:
 - passes on what it hears: `merge_record`, `merge_rows`, `note_alive`, `note_clock`, `note_contact`
 - reports what others have: `note_held_elsewhere`, `note_lacked_elsewhere`
-- asks what to send: `take_changes`, `unacknowledged`, `list_missing_messages`, `get_row`
+- asks what to send: `take_changes`, `unacknowledged`, `list_missing_messages`, `get_row`,
+  `list_disowned_cells`
 
 It reads `store`, `directory`, `presence` and `clock`, and changes none of them.
 """
@@ -127,6 +128,7 @@ class NodeState:
 
     def send_message(self, recipient: str, text: str, now_us: int) -> MessageId:
         message = self._outbox.send_message(recipient, text, self._may_lack_walk_in(now_us), now_us)
+        self._report_evictions(now_us)
         self._update_unacknowledged()
         return message.id
 
@@ -163,9 +165,7 @@ class NodeState:
     def note_clock(self, mesh_us: int | None, now_us: int) -> int:
         """Take another node's clock, or None if none is heard; return the size of the jump."""
         clock, was_set = self.clock, self.clock.is_set
-        if mesh_us is None:
-            mesh_us = (clock.boot_wall_us or 0) - WALL_MARGIN_US + now_us
-        jump_us = clock.advance_to(mesh_us, now_us)
+        jump_us = clock.advance_to(clock.choose_time(mesh_us, now_us), now_us)
         if not was_set or jump_us > WALL_MARGIN_US:
             self.presence.jumped_us = now_us if was_set else DISTANT_PAST_US
             self.presence.lagging_offset_us = clock.offset_us - jump_us
@@ -236,12 +236,16 @@ class NodeState:
 
     def note_lacked_elsewhere(self, missing: MissingMessages, now_us: int) -> None:
         """Take a relay's request for those messages."""
-        self._gaps.note_lacked_messages(missing, now_us)
+        self._gaps.note_lacked_messages(missing)
 
     def take_changes(self) -> list[tuple[Record | None, Record | None]]:
         """Return (old, new) for each change of the store since the last call, except row cells."""
         changes, self.store.changes = self.store.changes, []
         return changes
+
+    def list_disowned_cells(self) -> list[Cell]:
+        """Return the held cells that, by the last merged rows, their owners have lost."""
+        return self.presence.disowned_cells
 
     def list_missing_messages(self, sender: int, needs_all: bool) -> list[MissingMessages]:
         """Return what the messages for this node wait for; with `needs_all`, any message."""
@@ -310,7 +314,9 @@ class NodeState:
                 self._publish_record(Cell(sender, FORK, sent.stamp, sent.session_id))
             if is_lost and (loss is None or loss.stamp < message.stamp):
                 self._owner.has_lost_disk = True
-                self._owner.write_cell(LOSS, None, now_us, message.stamp)
+                self._owner.report_loss(self._outbox.compute_loss_bound(message, now_us), now_us)
+            if is_lost:
+                self._report_evictions(now_us)
             return
         self.presence.note_alive((sender,), sent_us, now_us)
         if (is_below_ring := store.is_below_ring(message)) and not store.may_retain(message):
@@ -324,6 +330,13 @@ class NodeState:
                 store.evict_message(oldest)
                 self._inbox.advance_cursor(sender, now_us)
             self._gaps.skip_expired_holes(sender, now_us)
+
+    def _report_evictions(self, now_us: int) -> None:
+        """Readers wait without a timeout for whatever a message above the loss cell links to."""
+        if loss := self._owner.get_cell(LOSS):
+            stamp = self._outbox.find_unproven_eviction()
+            if stamp is not None and stamp > loss.stamp:
+                self._owner.report_loss(stamp, now_us)
 
     def _publish_record(self, record: Receipt | Cell) -> None:
         """A fork cell needs no acknowledgement: each node that holds both branches makes one."""

@@ -151,6 +151,26 @@ class Outbox:
         )
         return sent if is_later else None
 
+    def compute_loss_bound(self, recovered: Message, now_us: int) -> int:
+        """Return a stamp from that of `recovered` to below this disk's own later messages."""
+        stamps = (self._ring[link].stamp - 1 for link in self._sent)
+        bound = max(recovered.stamp, self._clock.compute_stamp(now_us, SECOND_MS))
+        return min((each for each in stamps if each >= recovered.stamp), default=bound)
+
+    def find_unproven_eviction(self) -> int | None:
+        """Return the last stamp of a message whose predecessor is absent without proof.
+
+        A lost disk's messages can rank between the two, so that readers see no full ring above it.
+        """
+        stamps = (
+            each.stamp
+            for each in self._ring.values()
+            for link in (*each.links, *[(each.session_id, each.number - 1)][: each.skip_count])
+            if link not in self._ring
+            and not self._store.is_below_ring(each._replace(session_id=link[0], number=link[1]))
+        )
+        return max(stamps, default=None)
+
     def note_clock(self, now_us: int) -> None:
         """Stamp the messages that were sent before the clock was set."""
         for message in list(self._iterate_sent(WriteState.PENDING)):

@@ -14,6 +14,7 @@ from cellmesh.protocol.core.records import (
     CLIENT_KINDS,
     END,
     IDENTITY,
+    LOSS,
     POSITION,
     ROW_KINDS,
     SECOND_MS,
@@ -100,6 +101,10 @@ class Owner:
         self._boot_writes_us[kind] = now_us
         own = OwnCell(stamp, value, stamp, True, None if self._has_contact else wall_us, now_us)
         return self._set_cell(kind, own, now_us, False)
+
+    def report_loss(self, stamp: int, now_us: int) -> None:
+        """Publish that own messages up to `stamp` may be lost. The stamp is no time of a write."""
+        self._set_cell(LOSS, OwnCell(stamp, None, stamp, True, None), now_us, False)
 
     def end_session(self, now_us: int) -> None:
         min_stamp = 1 + max((own.stamp for own in self._own.values()), default=0)

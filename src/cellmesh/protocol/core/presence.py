@@ -64,6 +64,7 @@ class Presence:
         self.row_written_us = DISTANT_PAST_US  # When a row last brought a recent write.
         self.jumped_us = DISTANT_PAST_US  # When this node last left a lagging clock.
         self.lagging_offset_us = 0  # Of that clock.
+        self.disowned_cells: list[Cell] = []  # A later row of the last frame had an older version.
         # By kind and owner: when the held version, or an earlier one, was the owner's newest.
         self._proofs_us = [[DISTANT_PAST_US] * MAX_NODE_COUNT for _ in CLIENT_KINDS]
         self._text_hashes = [0] * MAX_NODE_COUNT  # Of the full row that proves the telemetry.
@@ -99,7 +100,7 @@ class Presence:
     def merge_cell(self, cell: Cell, written_us: int, now_us: int) -> bool:
         """Take another owner's cell of a client kind, or its end; return whether it is new."""
         store, address, kind = self._store, cell.owner, cell.kind
-        if is_new := self._is_replacement(cell, now_us):
+        if is_new := self._is_replacement(cell, self._find_naming_us(cell), now_us):
             self._set_cell(cell, written_us)
             store.store_cell(cell)
         elif cell == store.cells[kind][address]:
@@ -127,6 +128,7 @@ class Presence:
         heard_us, position_proofs_us = self.heard_us, self._proofs_us[POSITION]
         positions, vouched_masks = store.cells[POSITION], self._vouched_masks
         new_rows, new_cells, last_rows = [], [], self._last_rows
+        self.disowned_cells = []
         for row in rows:
             if row == last_rows[row[0]] or row[0] == own_address:
                 continue
@@ -149,12 +151,14 @@ class Presence:
                     written_us = DISTANT_PAST_US
                 if cell == held:
                     store.note_created(cell, written_us)
-                elif self._is_replacement(cell, now_us):
+                elif self._is_replacement(cell, time_us, now_us):
                     self._set_cell(cell, written_us)
                     new_cells.append(cell)
                     if written_us > now_us - 2 * TICK_US:
                         self.row_written_us = now_us
                     is_new = True
+                elif held is not None and cell.stamp < held.stamp < tick * TICK_MS:
+                    self.disowned_cells.append(held)
             if form is Form.FULL:
                 is_new |= self._prove_full_row(address, position, telemetry, text_hash, time_us)
             elif time_us > position_proofs_us[address] and position == positions[address]:
@@ -228,11 +232,25 @@ class Presence:
             is_reader_isolated=is_isolated,
         )
 
-    def _is_replacement(self, cell: Cell, now_us: int) -> bool:
-        """After a jump of the clock, owners raise the stamps that they made on the lagging one."""
+    def _find_naming_us(self, cell: Cell) -> int:
+        """Return when the owner is last known to have had no newer version than `cell`."""
+        if cell.kind == END:  # No row names it, and evidence of a later boot ends its effect.
+            return self.heard_us[cell.owner]
+        if cell.kind not in TEXT_KINDS:
+            return DISTANT_PAST_US
+        cells, address = self._store.cells, cell.owner
+        texts = (cell if kind == cell.kind else cells[kind][address] for kind in TEXT_KINDS)
+        is_named = compute_text_hash(*texts) == self._text_hashes[address]
+        return self._proofs_us[TELEMETRY][address] if is_named else DISTANT_PAST_US
+
+    def _is_replacement(self, cell: Cell, named_us: int, now_us: int) -> bool:
+        """After a jump of the clock, owners raise the stamps that they made on the lagging one.
+
+        An owner that had `cell` as its newest at a `named_us` after the jump has none to raise.
+        """
         if not is_newer_cell(cell, self._store.cells[cell.kind][cell.owner]):
             return False
-        if now_us > self.jumped_us + self.catch_up_us:
+        if now_us > self.jumped_us + self.catch_up_us or named_us > self.jumped_us:
             return True
         written_us = self._store.written_us[cell.kind][cell.owner] + self._clock.offset_us
         stamp_us = cell.stamp * MILLISECOND_US
@@ -254,8 +272,10 @@ class Presence:
 
     def _set_cell(self, cell: Cell, written_us: int) -> None:
         """The caller stores `cell` in the same sync, so that no shown version is lost."""
-        self._store.set_cell(cell, written_us)
         address, kind = cell[:2]
+        if kind != END and self._store.cells[kind][address] is None:
+            self._revoke_absence_proof(cell)
+        self._store.set_cell(cell, written_us)
         effects = self._context.effects
         if kind != END:
             copy = create_copy(self._context.network, cell)
@@ -264,6 +284,15 @@ class Presence:
                 return
             effects.held_copies.append(copy)
         effects.changed_owners.append(address)
+
+    def _revoke_absence_proof(self, first: Cell) -> None:
+        """A wiped owner has truly had no cell, which vouches for none that it wrote before."""
+        address, kind = first[:2]
+        stamp_us = first.stamp * MILLISECOND_US - self._clock.offset_us
+        if stamp_us < self._proofs_us[kind][address]:
+            self._proofs_us[kind][address] = DISTANT_PAST_US
+        if stamp_us < 0:
+            self._vouched_masks[address] &= ~(1 << kind)
 
     def _prove_full_row(
         self,

@@ -1,0 +1,112 @@
+"""What readers and senders conclude after a lost disk, for causes that the fault search found."""
+
+import pytest
+
+from cellmesh.protocol.core.records import LOSS, POSITION, STATUS
+from cellmesh.protocol.core.rows import Form
+from cellmesh.protocol.values import RING_SIZE
+
+HOUR_S = 3600
+GAP_TIMEOUT_S = 480
+
+
+def write_version(owner, kind, index):
+    owner.timeline.advance(60)
+    if kind == STATUS:
+        owner.write_status(f"status {index}")
+    else:
+        owner.write_position(45 + index / 100)
+    return owner.get_cell(owner, kind)
+
+
+def list_answers(reader, holder, sender):
+    ring = holder.state.store.rings[sender.address]
+    requests = reader.state.list_missing_messages(sender.address, False)
+    return [message for each in requests for message in each.select_messages(ring)]
+
+
+@pytest.mark.parametrize("kind", [POSITION, STATUS])
+@pytest.mark.parametrize("is_relayed", [False, True])
+def test_wiped_owner_without_a_cell_vouches_for_no_old_version(ana, ben, ridge, kind, is_relayed):
+    old, _ = (write_version(ana, kind, index) for index in range(2))
+    ben.receive_all(ana)
+    ana.wipe()
+    ben.wipe().timeline.advance(60)
+    holder = ridge if is_relayed else ben
+    holder.receive_all(ana)
+    holder.merge_records(old)
+    ben.receive_all(ridge)
+    view = ben.view_owner(ana)
+    assert (kind in view.cells, kind in view.last_known) == (False, True)
+    write_version(ana, kind, 2)
+    ben.receive_all(ana)
+    assert kind in ben.view_owner(ana).cells
+
+
+def test_first_status_of_unknown_age_is_readable_at_once(ana, ben):
+    ana.timeline.advance(60)
+    ben.receive_all(ana)
+    ben.merge_records(write_version(ana, STATUS, 0))
+    assert STATUS in ben.view_owner(ana).cells
+
+
+def test_owner_with_a_wall_clock_does_not_write_on_an_undated_mesh_clock(ana, ben, ridge):
+    old = write_version(ana, STATUS, 0)
+    ridge.wall_clock_error_s = None
+    ridge.wipe()
+    ana.boot({}, is_clock_set=False)
+    ana.synchronize_clocks(ridge)
+    ben.merge_records(later := write_version(ana, STATUS, 1), old)
+    assert ben.get_cell(ana, STATUS) == later
+
+
+def test_radio_notices_that_a_later_row_has_an_earlier_version(ana, ben):
+    old, later = (write_version(ana, POSITION, index) for index in range(2))
+    ben.receive_all(ana)
+    ana.wipe().merge_records(old)
+    ana.timeline.advance(60)
+    assert ben.receive_frame(ana, (), [(ana, Form.FULL)])
+    assert ben.state.list_disowned_cells() == [later]
+
+
+def test_reader_waits_for_a_message_that_its_sender_sent_after_the_loss(ana, ben, ridge):
+    lost = ana.send_message("cho", "before the wipe")
+    missing, blocked = (ana.wipe().send_message("#all", "a"), ana.send_message("#all", "b"))
+    ana.merge_records(lost)
+    ben.merge_records(blocked, ana.get_cell(ana, LOSS))
+    assert ben.wait_with_relay(ridge, HOUR_S, [ana]) == []
+    assert ben.deliver_records(missing) == ["a", "b"]
+
+
+def test_reader_does_not_wait_for_a_message_that_recovered_ones_have_evicted(ana, ben, ridge):
+    ana.send_acknowledged_message("cho", "evicted")
+    snapshot = ana.take_snapshot()
+    lost = [ana.restart().send_acknowledged_message("cho", "lost")]
+    lost += (ana.send_acknowledged_message("cho", "lost") for _ in range(RING_SIZE - 2))
+    ana.restart(snapshot).send_acknowledged_message("#all", "blocked")
+    ana.merge_records(*lost)
+    ben.receive_all(ana)
+    assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S, [ana])[-1] == "blocked"
+
+
+def test_request_of_a_session_reaches_the_sessions_that_it_continues(ana, ben, cho):
+    first, second = (ana.send_message("#all", text) for text in "ab")
+    third, blocked = (ana.restart().send_message("#all", "c"), ana.send_message("#all", "d"))
+    ana.wipe()
+    same_numbers = [ana.send_message("#all", "after the wipe") for _ in range(4)]
+    ben.merge_records(*same_numbers, first, blocked)
+    cho.merge_records(*same_numbers, first, second, third)
+    assert list_answers(ben, cho, ana) == [second, third]
+
+
+def test_request_of_a_session_gets_no_message_of_a_sibling_branch(ana, ben, cho):
+    first = ana.send_message("#all", "first")
+    snapshot = ana.take_snapshot()
+    siblings = [ana.send_message("#all", "sibling") for _ in range(3)]
+    ana.restart(snapshot)
+    *missing, blocked = (ana.send_message("#all", text) for text in "abc")
+    ben.merge_records(first, *siblings, blocked)
+    cho.merge_records(first, *siblings, missing[1], blocked)
+    assert list_answers(ben, cho, ana) == missing[1:]
+    cho.merge_records(missing[0])
+    assert list_answers(ben, cho, ana) == missing
