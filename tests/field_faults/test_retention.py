@@ -1,10 +1,13 @@
 """A sender's last message to a recipient stays available after it has left the ring."""
 
+import contextlib
+import random
+
 import pytest
 
 from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.records import Message
-from cellmesh.protocol.values import RING_SIZE
+from cellmesh.protocol.values import RING_SIZE, WriteRefusedError
 from cellmesh.protocol.wire.frames import Update
 from tests.support.frame_loss import drop_frames
 from tests.support.inbox import read_texts
@@ -131,3 +134,28 @@ def test_wiped_node_retains_a_message_that_arrives_after_the_ring(
     wait_for_last_text(mesh)
     assert mesh.finish().violations == []
     assert read_texts(mesh, "ben") == [LAST_TEXT]
+
+
+@pytest.mark.parametrize(
+    "seed", [pytest.param(seed, marks=[pytest.mark.slow] * (seed != 5)) for seed in range(32)]
+)
+def test_repair_ends_after_disks_are_lost_during_two_rings_of_messages(
+    start_mesh, monkeypatch, seed
+):
+    rng, mesh = random.Random(seed), start_mesh(duration_s=4500)
+    mesh.apply_action("snapshot", ["ridge", "ana", "ben"])
+    if seed % 2:
+        mesh.apply_action("partition", ["ben"])
+    for index in range(290):
+        recipient = rng.choice(["ben", "#all"]) if index in (0, 1, 140) else "cho"
+        with contextlib.suppress(WriteRefusedError):
+            mesh.send_message("ana", recipient, f"{recipient} {index}")
+        mesh.advance(5)
+        if rng.random() < 0.025:
+            names = [rng.choice(["ridge", "ana", "ben"])]
+            restart_nodes(mesh, names, rng.choice([None, "wipe", "restore"]))
+            mesh.advance(5)
+    mesh.apply_action("heal")
+    assert_repair_ends(mesh, monkeypatch)
+    assert mesh.finish().violations == []
+    assert any(text.endswith(" 140") for text in read_texts(mesh, "ben"))

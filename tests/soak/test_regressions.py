@@ -7,9 +7,10 @@ import pytest
 
 from cellmesh.node.writes import StatusWrite, TelemetryWrite
 from cellmesh.protocol.effects import GapNoticed, HistoryReset
-from cellmesh.protocol.interface import WriteState
+from cellmesh.protocol.interface import OwnerState, WriteState
 from cellmesh.protocol.node import CellNode
 from cellmesh.protocol.values import CellKind, unpack_telemetry
+from tests.support.frame_loss import drop_frames, list_cell_kinds
 from tests.support.inbox import read_texts
 from tests.support.inbox_events import get_lateness
 
@@ -496,3 +497,37 @@ def test_senders_supply_confirmed_messages_that_reader_and_relay_lost(start_mesh
         mesh.send_message(sender, "eve", "new")
     mesh.wait_until(lambda: read_texts(mesh, "eve").count("new") == len(senders), 600)
     assert sorted(describe_inbox(mesh, "eve")) == ["new"] * 4 + ["old"] * 8 * (restart_count + 1)
+
+
+def test_radio_returns_telemetry_that_its_wiped_owner_and_the_relay_lack(start_mesh):
+    mesh = start_mesh(["ana", "ben"], duration_s=1500)
+    mesh.apply_action("partition", ["ana", "ben"])
+    later = mesh.write_cell("ana", TelemetryWrite(22, 22))
+    mesh.wait_until(lambda: mesh.read_cell("ben", "ana", CellKind.TELEMETRY) == later, 180)
+    mesh.apply_action("partition", ["ben"])
+    restart_node(mesh, "ana", "wipe")
+    mesh.apply_action("heal", ["ana"])
+    mesh.advance(400)
+    assert mesh.read_cell("ana", "ana", CellKind.TELEMETRY).value != later.value
+    mesh.apply_action("heal")
+    mesh.wait_until(lambda: mesh.read_cell("ana", "ana", CellKind.TELEMETRY) == later, 120)
+
+
+def test_text_from_the_next_boot_does_not_complete_a_shutdown_notice(start_mesh, monkeypatch):
+    """The reader has the notice but not its status, which is the first item that it hears next."""
+    mesh = start_mesh(["ana"])
+
+    def is_lost(frame, _):
+        has_status = CellKind.STATUS in list_cell_kinds(frame)
+        return frame.origin.sender == 1 and has_status != is_restarted
+
+    is_restarted = False
+    drop_frames(monkeypatch, is_lost)
+    mesh.write_cell("ana", StatusWrite("".join(random.Random(1).choices(string.printable, k=30))))
+    mesh.apply_action("shutdown", ["ana"])
+    mesh.advance(45)
+    assert mesh.get_owner("ridge", "ana").is_last_write_missing
+    restart_node(mesh, "ana")
+    is_restarted = True
+    mesh.wait_until(lambda: not mesh.get_owner("ridge", "ana").is_last_write_missing, 30, 0.1)
+    assert mesh.get_owner("ridge", "ana").state is not OwnerState.GONE

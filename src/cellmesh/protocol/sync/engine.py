@@ -631,7 +631,8 @@ class Gossip:
         if self._offers.has_records():
             for row in rows if origin.is_turn else new_rows:
                 for cell in filter(None, (row.position, row.telemetry)):
-                    self._offers.note_echo(cell, now_us)
+                    if cell == state.store.cells[cell.kind][cell.owner]:
+                        self._offers.note_echo(cell, now_us)
         for row in rows:
             if row.address == self._context.address and origin.is_turn:
                 self.uplink.reporter.note_echo(row, is_local)
@@ -639,6 +640,9 @@ class Gossip:
                     state.note_held_elsewhere(cell)
             elif row.address == origin.sender and row.form and self.relay is not None:
                 self._return_lost_cells(row, demand, now_us)
+        for cell in state.list_disowned_cells():
+            if origin.is_turn and self.relay is None:
+                self._records.offer_record(cell, demand, now_us)
         if self.relay is not None:
             if not self.relay.queue.has_parallel_paths():
                 exposure *= SINGLE_PATH_EXPOSURE

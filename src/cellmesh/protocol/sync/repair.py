@@ -100,6 +100,7 @@ class Repair:
         self._topics_due_us: dict[int, int] = {}
         self._requests_due_us: dict[int, tuple[int, int]] = {}  # By sender, with the interval.
         self._forwarded_requests: dict[int, MissingMessages] = {}  # Of radios, by sender.
+        self._proofs_due_us: dict[int, int] = {}  # By sender: the next offer of all its headers.
         self._awaited_topics: set[int] = set()  # Those of this node's last requests.
         self.is_relay = False
         self.returned_us = 0  # When this node last heard a turn after a long time without one.
@@ -185,9 +186,9 @@ class Repair:
             self._offer_record(cell, demand, now_us)
             return
         member = None if origin.is_turn else state.directory.get_member(origin.sender)
-        ring = sorted(state.store.rings.get(item.sender, {}).values(), key=lambda each: each.rank)
+        ring = state.store.rings.get(item.sender, {})
         lacked_numbers = set(item.numbers)
-        for message in (each for each in ring if item.includes_link(each.link)):
+        for message in item.select_messages(ring):
             needs_body = member is None or message.recipient in map_recipient_names(
                 self._context.network, member
             )
@@ -197,10 +198,10 @@ class Repair:
             if message.body is not None or not needs_body:
                 lacked_numbers.discard(message.number)
         if lacked_numbers and ring and (self.is_relay or item.sender == self._context.address):
-            newest = ring[-1]
-            self.offer_ring_proof(
-                newest._replace(number=max(lacked_numbers), body=None), demand, now_us
-            )
+            newest = max(ring.values(), key=lambda each: each.rank)
+            missing = newest._replace(number=max(lacked_numbers), body=None)
+            if not origin.is_turn or is_ring_ahead(newest, missing):  # A relay gets the whole ring.
+                self.offer_ring_proof(missing, demand, now_us)
         # The same numbers may be on another branch, which a lost disk has made.
         if not origin.is_turn and (
             lacked_numbers or state.list_missing_messages(item.sender, True)
@@ -214,10 +215,17 @@ class Repair:
             ring = ring[-1:]
         elif ring[0].stamp < 0:
             return  # Relays keep requesting what converted links name; readers have a timeout.
-        elif len(ring) < RING_SIZE or len({(each.chain_id, each.number) for each in ring}) == (
-            ring[-1].number - ring[0].number + 1
-        ) == len(ring):
+        elif len(ring) < RING_SIZE or (
+            message.rank > ring[0].rank  # Without a fork, its number would be a whole ring behind.
+            and len({(each.chain_id, each.number) for each in ring})
+            == ring[-1].number - ring[0].number + 1
+            == len(ring)
+        ):
             return
+        elif now_us < self._proofs_due_us.get(message.owner, 0):
+            return  # The lowest answers go first, so a repeat would starve all others of the ring.
+        else:
+            self._proofs_due_us[message.owner] = now_us + self._grid.catch_up_us
         for each in ring:
             self._offer_record(each._replace(body=None), demand, now_us)
 
@@ -329,6 +337,8 @@ class Repair:
         )
         interval_us = min(2 * self._requests_due_us[sender][1], max_interval_us)
         self._requests_due_us[sender] = (now_us + interval_us, interval_us)
+        if not own_requests and interval_us == max_interval_us:
+            del self._requests_due_us[sender]  # Summaries find it if a holder turns up.
 
     def _set_differences(
         self, topic: int, start: int, end: int, differences: list[Difference], now_us: int
