@@ -6,7 +6,7 @@ one in each cycle and one for each answered request, so a failing channel carrie
 
 from cellmesh.protocol.access.backbone import SILENT_PARENT_LAPS, Backbone
 from cellmesh.protocol.access.congestion import RequestAdmission
-from cellmesh.protocol.access.slots import REPORT_COUNT, SlotGrid, SlotKind
+from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
@@ -119,13 +119,13 @@ class Uplink:
                 and (
                     self._has_admitted_requests(now_us)
                     or self._framer.has_lagging_neighbour
-                    or (now_us >= self._retry_us and self._is_unanswered(first_slot))
+                    or (now_us >= self._retry_us and self._is_unanswered(first_slot, now_us))
                     or self._backbone.needs_advertisement(now_us)
                 )
             )
         if not is_due:
             return None
-        skip_count = self._context.rng.randrange(SPREAD_ROUNDS * REPORT_COUNT)
+        skip_count = self._context.rng.randrange(SPREAD_ROUNDS * self._grid.report_count)
         return self._grid.find_slot(SlotKind.REPORT, first_slot, skip_count)
 
     def note_report(self, sender: int, slot: int, has_request: bool) -> None:
@@ -392,10 +392,11 @@ class Uplink:
             frame.body.add_item(Reservation(self._context.address))
         return frame
 
-    def _is_unanswered(self, slot: int) -> bool:
+    def _is_unanswered(self, slot: int, now_us: int) -> bool:
         """While messages congest the mesh, turns have no room for the echo of most rows."""
         needs_retry = self.reporter.needs_retry() and not self.window.backoff.is_congested(slot)
-        return needs_retry or self._has_receipts()
+        is_omitted = self.reporter.unechoed_row is not None and self.reporter.is_omitted(now_us)
+        return needs_retry or is_omitted or self._has_receipts()
 
     def _has_receipts(self) -> bool:
         return Receipt in map(type, self._state.unacknowledged.values())
@@ -404,7 +405,11 @@ class Uplink:
         """Return whether the neighbours' extra frames leave room. Mail may take more of it."""
         return self._extra_share < MAX_EXTRA_SHARE or (
             self._extra_share < MAX_MAIL_SHARE
-            and (self._has_receipts() or self._has_mail_requests(now_us))
+            and (
+                self._has_receipts()
+                or self._has_mail_requests(now_us)
+                or self.reporter.is_omitted(now_us)
+            )
         )
 
     def _has_token(self, now_us: int, is_mail: bool = False) -> bool:
