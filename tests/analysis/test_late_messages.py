@@ -212,3 +212,9 @@ def test_messages_without_a_body_fill_the_ring_across_a_restart(
         history.send(0, 13, number=number)
     history.record(0, 14, "expiry", first)
     assert ("message_expired_early" in count_violations(history)) is is_early
+
+
+def test_jump_of_the_numbers_excuses_no_expiry(history):
+    first, _ = (history.send(0, 10, number=number) for number in (1, 129))
+    history.record(0, 14, "expiry", first)
+    assert "message_expired_early" in count_violations(history)

@@ -146,7 +146,8 @@ class MessageLedger:
             for message, successor in zip(stored, stored[RING_SIZE:], strict=False):
                 message.ring_exit_us = successor.sent_us
         for (sender, session_id, number), message in self.by_key.items():
-            if later := self.by_key.get((sender, session_id, number + RING_SIZE)):
+            later = self.by_key.get((sender, session_id, number + RING_SIZE))
+            if later and later.order - message.order >= RING_SIZE:  # Numbers may skip.
                 message.ring_exit_us = min(message.ring_exit_us, later.sent_us)
 
     def find_message(self, event: Event) -> Message | None:
