@@ -7,7 +7,6 @@ after the heal, a report slot is the one place where their frames need not colli
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.core.presence import Presence
-from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 
 MAX_PROBE_INTERVAL_LAPS = 2  # Probes then take at most 2% of the air.
 MAX_GROUP_SIZE = 32  # A larger group has few idle slots, and its relays have many links.
@@ -33,16 +32,16 @@ class GroupDiscovery:
         self._due_us = now_us + self._rng.randrange(self._max_interval_us)
         return len(self._list_heard_owners(now_us)) < len(self._addresses)
 
-    def claim_advertisement(self, root_rank: int, now_us: int) -> bool:
+    def claim_advertisement(self, now_us: int) -> bool:
         """Return whether a radio of a small, cut-off group now looks for the rest of the mesh.
 
         A link between two radios that do not relay carries no route and no clock otherwise.
         """
         if now_us < self._advertisement_us:
             return False
-        heard_count = len(self._list_heard_owners(now_us))
+        heard_count = len(heard := self._list_heard_owners(now_us))
         is_minority = 2 * heard_count < len(self._addresses)
-        lacks_repeater = root_rank >= MAX_NODE_COUNT and bool(self._grid.repeaters)
+        lacks_repeater = not set(heard).issuperset(self._grid.repeaters)
         is_incomplete = heard_count < min(len(self._addresses), MAX_GROUP_SIZE)
         self.is_cut_off = is_incomplete and (is_minority or lacks_repeater)
         if self.is_cut_off:

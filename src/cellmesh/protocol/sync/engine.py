@@ -473,7 +473,7 @@ class Gossip:
             and not self._state.unacknowledged
             and self._budget.has_surplus(now_us)
             and not self._backbone.needs_recruitment(now_us)
-            and self._discovery.claim_advertisement(route.root_rank, now_us)
+            and self._discovery.claim_advertisement(now_us)
         )
         if not is_due or (not has_row and self._discovery.is_slot_idle(slot, now_us)):
             return is_due
