@@ -53,6 +53,7 @@ class SlotKind(Enum):
 class SlotGrid:
     def __init__(self, network: Network) -> None:
         radio, roster = network.radio, network.roster
+        self._radio = radio
         self.repeaters = sorted(key for key in roster if roster[key].kind is NodeKind.REPEATER)
         self.owner_count = max(roster, default=0) + 1
         self._group_size = max(REPORT_COUNT, self.owner_count)  # The owners that a cycle holds.
@@ -113,8 +114,11 @@ class SlotGrid:
     def get_kind(self, slot: int) -> SlotKind:
         return self._kinds[slot % len(self._kinds)]
 
-    def get_size_bytes(self, slot: int) -> int:
-        return self.sizes_bytes[self.get_kind(slot)]
+    def get_size_bytes(self, slot: int, slot_count: int = 1) -> int:
+        """Return the size of a frame that takes `slot_count` slots from `slot`."""
+        last_slot = slot + slot_count - 1
+        lead_us = self.get_start_us(last_slot) - self.get_start_us(slot)
+        return self._radio.get_max_size_bytes(lead_us + self.airtimes_us[self.get_kind(last_slot)])
 
     def get_start_us(self, slot: int) -> int:
         round_number, index = divmod(slot, len(self._kinds))

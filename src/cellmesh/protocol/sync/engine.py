@@ -44,6 +44,8 @@ ABSENCE_LAPS = 3  # A relay sends a record in about this many turns, so all may 
 MAX_LISTEN_LAPS = 4  # For a clock, by a node that receives frames which it cannot open.
 DEPENDENT_EXPOSURE = 0.01  # Of a repeater's turn, at a radio whose child hears no repeater well.
 FULL_DEMAND_MARGIN_DB = 25  # A relay that hears a radio this well answers it whatever others do.
+URGENT_SLOT_COUNT = 2
+URGENT_RELAY_COUNT = 5  # If all relays in range were at the front, so many would send at once.
 BEACON_RELAY_COUNT = 1.5  # A node hears about this many beacons in a lap,
 MIN_BEACON_PROBABILITY = 0.1  # and one from each relay within a neighbour timeout.
 
@@ -54,6 +56,8 @@ class Activity(Enum):
     WINDOW = auto()
     TURN = auto()
     BORROWED_TURN = auto()
+    URGENT_REPORT = auto()  # It takes two report slots, which a storm of messages leaves alone.
+    URGENT_TURN = auto()  # Out of turn.
     ADVERTISEMENT = auto()
     CLOCK_TURN = auto()  # An empty frame with the clock. It does not make its sender a relay.
 
@@ -124,6 +128,12 @@ class Gossip:
             slots[Activity.TURN] = self._turns.find_turn(first_slot, now_us)
         if Activity.BORROWED_TURN not in slots and self._may_borrow(now_us):
             slots[Activity.BORROWED_TURN] = grid.find_slot(SlotKind.TURN, first_slot)
+        if Activity.URGENT_REPORT not in slots and self._needs_urgent_report(now_us):
+            slots[Activity.URGENT_REPORT] = (
+                grid.find_slot(SlotKind.WINDOW, first_slot + URGENT_SLOT_COUNT) - URGENT_SLOT_COUNT
+            )
+        if Activity.URGENT_TURN not in slots and self._needs_urgent_turn():
+            slots[Activity.URGENT_TURN] = grid.find_slot(SlotKind.TURN, first_slot)
         # On another clock, a relay's turns may always collide with its neighbours' turns.
         needs_reports = (
             self.relay is None
@@ -390,6 +400,13 @@ class Gossip:
             frame = self._framer.create_frame(slot, has_clock=True)
         elif activity in (Activity.REPORT, Activity.EXTRA_REPORT):
             frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
+        elif activity is Activity.URGENT_REPORT:
+            frame = self._build_urgent_report(slot, now_us)
+        elif activity is Activity.URGENT_TURN:
+            probability = URGENT_RELAY_COUNT / (1 + self._offers.relay_count)
+            if self.relay and self._needs_urgent_turn() and context.rng.random() < probability:
+                frame = self._framer.create_frame(slot)
+                self.relay.add_urgent_records(frame.body, now_us)
         elif activity is Activity.WINDOW:
             frame = self._build_window(slot, now_us)
             if frame is None:
@@ -401,7 +418,7 @@ class Gossip:
             frame = self._build_turn(self.relay, slot, now_us)
         if frame is None:
             return
-        self._last_slot, body = slot, frame.body
+        self._last_slot, body = slot + (activity is Activity.URGENT_REPORT), frame.body
         if grid.get_kind(slot) is not SlotKind.REPORT:
             self._has_free_window = body.origin.is_turn and not context.is_repeater
         message_ids = self._fragmenter.list_message_ids(body.items)
@@ -529,6 +546,30 @@ class Gossip:
             and self._budget.has_reserve(now_us)
         )
 
+    def _needs_urgent_report(self, now_us: int) -> bool:
+        return (
+            self.relay is None
+            and self._window.has_urgent_record()
+            and now_us < self._turn_us + ABSENCE_LAPS * self.grid.turn_interval_us
+            and self._budget.has_reserve(now_us)
+        )
+
+    def _build_urgent_report(self, slot: int, now_us: int) -> OutgoingFrame | None:
+        window, frame = self._window, self._framer.create_frame(slot, False, URGENT_SLOT_COUNT)
+        if self._context.rng.random() >= window.get_urgent_probability():
+            return None
+        window.add_records(frame.body, now_us)
+        return frame
+
+    def _needs_urgent_turn(self) -> bool:
+        """A relay on a single path borrows turns and uses windows for any message."""
+        relay = self.relay
+        return (
+            relay is not None
+            and self._offers.relay_count > MAX_SPARSE_COUNT
+            and relay.queue.has_new_urgent_item()
+        )
+
     def _build_window(self, slot: int, now_us: int) -> OutgoingFrame | None:
         uplink, window, relay = self.uplink, self._window, self.relay
         if (
@@ -581,6 +622,7 @@ class Gossip:
         )
         frame = self._framer.create_frame(slot, has_clock=is_beacon)
         body = frame.body
+        relay.add_urgent_records(body, now_us)
         # On a single path, the root's tick must cross every hop before the root times out.
         needs_topology = is_beacon or (has_room and not relay.queue.has_parallel_paths())
         if needs_topology:

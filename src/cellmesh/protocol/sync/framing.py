@@ -43,10 +43,12 @@ class Framer:
     def has_lagging_neighbour(self) -> bool:
         return bool(self._lagging_senders)
 
-    def create_frame(self, slot: int, has_clock: bool = False) -> OutgoingFrame:
+    def create_frame(
+        self, slot: int, has_clock: bool = False, slot_count: int = 1
+    ) -> OutgoingFrame:
         context = self._context
         origin = self._create_origin(context.address, context.session_id, slot)
-        size_bytes = self._grid.get_size_bytes(slot) - count_overhead_bytes(has_clock)
+        size_bytes = self._grid.get_size_bytes(slot, slot_count) - count_overhead_bytes(has_clock)
         return OutgoingFrame(has_clock, FrameBody(context.network, origin, size_bytes))
 
     def create_transmission(

@@ -9,10 +9,12 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 from cellmesh.protocol.access.slots import SlotGrid
-from cellmesh.protocol.core.records import Key, Message, Record
+from cellmesh.protocol.core.records import Key, Message, Record, is_urgent
 
 PATH_SEND_COUNT = 14
 MIN_PATH_RETRY_COUNT = 2
+URGENT_EXPOSURE = 6.0
+FRONT_EXPOSURE = 0.7
 FRESH_ROUNDS = 20  # A pushed record that is younger than this goes before the answers.
 
 
@@ -24,6 +26,7 @@ class QueuedItem:
     deficit: float = 0  # The limit minus the exposure.
     demand: float = 0
     is_pushed: bool = False  # It is queued for all readers, not only on request.
+    is_urgent: bool = False
     is_sent: bool = False
     is_overheard: bool = False  # In a turn of another relay.
     is_lost: bool = False  # A peer has missed the turn that had it.
@@ -63,7 +66,9 @@ class GossipQueue:
     def has_parallel_paths(self) -> bool:
         return self._retry_count < MIN_PATH_RETRY_COUNT
 
-    def push_record(self, record: Record, limit: float, created_us: int, now_us: int) -> None:
+    def push_record(
+        self, record: Record, limit: float, created_us: int, now_us: int, has_priority: bool = False
+    ) -> None:
         self._items.pop(record.key, None)
         self._items[record.key] = QueuedItem(
             record,
@@ -71,12 +76,14 @@ class GossipQueue:
             created_us + FRESH_ROUNDS * self._round_us,
             deficit=limit,
             is_pushed=True,
+            is_urgent=has_priority,
             retry_count=self._retry_count,
         )
 
     def request_record(self, record: Record, demand: float, now_us: int) -> None:
         item = self._items.setdefault(record.key, QueuedItem(record, now_us))
         item.demand = max(item.demand, demand)
+        item.is_urgent |= is_urgent(record)
         if record.order > item.record.order:
             item.record = record
 
@@ -123,6 +130,19 @@ class GossipQueue:
             and isinstance(item.record, Message)
             and self._is_lacked_by_peer(item)
         ]
+
+    def has_new_urgent_item(self) -> bool:
+        """Return whether this relay is at the front of an urgent record's spread."""
+        return any(
+            item.is_urgent and item.deficit > URGENT_EXPOSURE - FRONT_EXPOSURE
+            for item in self._items.values()
+        )
+
+    def has_urgent_successor(self, record: Record) -> bool:
+        return isinstance(record, Message) and any(
+            item.is_urgent and key[:2] == record.key[:2] and key > record.key
+            for key, item in self._items.items()
+        )
 
     def has_backlog(self) -> bool:
         """Return whether an item is requested, or is unsent although a peer may lack it."""

@@ -1,6 +1,7 @@
 """What a relay sends in its turn: acknowledgements, liveness, pushed records, repair and rows."""
 
 from collections import deque
+from itertools import chain
 
 from cellmesh.protocol.access.contention import WindowGrants
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
@@ -19,6 +20,7 @@ from cellmesh.protocol.core.records import (
     Message,
     Receipt,
     Record,
+    is_urgent,
 )
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.acknowledgements import PendingAcknowledgements
@@ -26,7 +28,7 @@ from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame
 from cellmesh.protocol.sync.index import list_topics
 from cellmesh.protocol.sync.liveness import Liveness
-from cellmesh.protocol.sync.queue import FRESH_ROUNDS, GossipQueue, QueuedItem
+from cellmesh.protocol.sync.queue import FRESH_ROUNDS, URGENT_EXPOSURE, GossipQueue, QueuedItem
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
 from cellmesh.protocol.sync.summaries import RECENT_AGE_US
@@ -185,7 +187,13 @@ class Relay:
         if created_us < now_us - FRESH_ROUNDS * self._grid.round_us:
             # If this relay was running when it was made, its readers probably lack it too.
             limit = TRANSIT_EXPOSURE if created_us > self._start_us else OLD_EXPOSURE
-        queue.push_record(record, limit, created_us, now_us)
+        elif is_urgent(record):
+            for each in self._list_predecessors(record, now_us):
+                queue.push_record(each, URGENT_EXPOSURE, now_us, now_us, has_priority=True)
+            limit = URGENT_EXPOSURE
+        # An earlier message may arrive after the urgent one, whose readers then wait for it.
+        has_priority = is_urgent(record) or queue.has_urgent_successor(record)
+        queue.push_record(record, limit, created_us, now_us, has_priority)
 
     def offer_record(self, record: Record, demand: float, now_us: int) -> None:
         if (
@@ -205,11 +213,19 @@ class Relay:
                 self._own_queued_us[key] = now_us
                 self.queue.request_record(record, 1, now_us)
 
+    def add_urgent_records(self, body: FrameBody, now_us: int) -> None:
+        items = [item for item in chain(*self.queue.list_due_items(now_us)) if item.is_urgent]
+        self._add_items(body, items, 0)
+
     def fill_turn(self, body: FrameBody, slot: int, has_spare_airtime: bool, now_us: int) -> None:
+        """Call `add_urgent_records` first."""
         if (address := self.grants.grant_window(slot, now_us)) is not None:
             body.add_item(Reservation(address))
         self._repeat_ends(now_us)
-        fresh_items, answers = self.queue.list_due_items(now_us)
+        fresh_items, answers = (
+            [item for item in items if not item.is_urgent]
+            for items in self.queue.list_due_items(now_us)
+        )
         repeats = [item for item in fresh_items if item.is_repeat] if answers else []
         fresh_items = fresh_items[: len(fresh_items) - len(repeats)]
         # No other node can supply this relay's own backlog.
@@ -334,6 +350,18 @@ class Relay:
         return (
             TRANSIT_EXPOSURE if is_transit and self.queue.has_parallel_paths() else MESSAGE_EXPOSURE
         )
+
+    def _list_predecessors(self, record: Record, now_us: int) -> list[Message]:
+        """Return the recent messages that the readers of `record` must have first."""
+        store, messages = self._state.store, []
+        while isinstance(record, Message) and record.links:
+            previous = store.rings[record.owner].get(record.links[0])
+            if previous is None or store.get_created_us(previous) < now_us - RECENT_AGE_US:
+                break
+            if previous.body is not None and not store.has_receipt(previous):
+                messages.append(previous)
+            record = previous
+        return messages
 
     def _repeat_ends(self, now_us: int) -> None:
         store = self._state.store

@@ -316,7 +316,9 @@ class Repair:
     ) -> None:
         state, grid = self._state, self._grid
         own_requests = state.list_missing_messages(sender, False)
-        if not (requests := own_requests or state.list_missing_messages(sender, self.is_relay)):
+        # For other readers, summaries find a dead sender's message if a holder returns.
+        needs_all = self.is_relay and state.is_live(sender)
+        if not (requests := own_requests or state.list_missing_messages(sender, needs_all)):
             del self._requests_due_us[sender]
             return
         self._context.rng.shuffle(requests)

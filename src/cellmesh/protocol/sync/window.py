@@ -6,7 +6,7 @@ from cellmesh.protocol.access.contention import BUSY_ROUNDS, WindowBackoff
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
-from cellmesh.protocol.core.records import END, SITE, Cell, Key, Message, Receipt, Record
+from cellmesh.protocol.core.records import END, SITE, Cell, Key, Message, Receipt, Record, is_urgent
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.offers import SETTLE_ROUNDS, Offers
@@ -17,6 +17,7 @@ from cellmesh.protocol.wire.frames import Fragment, Reservation, Update
 BACKLOG_RECORD_COUNT = 8  # Four windows, which is as long as it takes to get a turn.
 BACKLOG_RECEIPT_COUNT = 3  # A report has room for one receipt, and a window for this many.
 MAX_BUSY_COUNT = 2  # Of the last ten windows. With more, messages are waiting for them.
+URGENT_ATTEMPT_COUNT = 6  # So many successive rounds have an attempt.
 CONTROL_PROBABILITY = 0.5  # Of a claim or a request. One event often gives two nodes one each.
 
 
@@ -40,6 +41,7 @@ class Window:
         self._offsets: dict[Key, int] = {}  # A long record's fragments are sent in rotation.
         self._sent_keys: set[Key] = set()  # In this node's last window.
         self._echoed_us = DISTANT_PAST_US
+        self._urgent_attempt_count = 0  # In windows, since the last success.
         self._is_record_displaced = False  # The last window's claim or route left it no room.
         self.is_echo_unlikely = False  # Own records wait, and this relay shares a repeater's turn.
         self.are_turns_lost = False  # Then a relay sends its records as any radio does.
@@ -65,6 +67,9 @@ class Window:
         slot = self._grid.find_next_slot(now_us + self._state.clock.offset_us)
         return self.backoff.count_busy_windows(slot, BUSY_ROUNDS) <= MAX_BUSY_COUNT
 
+    def has_urgent_record(self) -> bool:
+        return any(map(is_urgent, self._state.unacknowledged.values()))
+
     def count_own_messages(self) -> int:
         return sum(isinstance(each, Message) for each in self._state.unacknowledged.values())
 
@@ -79,7 +84,7 @@ class Window:
         if is_answer := record.key in self._sent_keys:
             self.backoff.reset_probability()
         if is_answer or is_pending:
-            self._echoed_us = now_us
+            self._echoed_us, self._urgent_attempt_count = now_us, 0
         return is_answer or is_pending
 
     def is_reserved_for_records(self, slot: int) -> bool:
@@ -87,6 +92,7 @@ class Window:
         return self._is_record_displaced or self.backoff.has_grant(slot)
 
     def note_attempt(self, body: FrameBody, slot: int) -> None:
+        self._urgent_attempt_count += self.has_urgent_record()
         if self._is_record_displaced:
             return  # The next window has the same order of records.
         contents = (item.content for item in body.items if isinstance(item, Update))
@@ -103,7 +109,13 @@ class Window:
             self.backoff.reset_probability()
             share = CONTROL_PROBABILITY
         is_fresh &= not self.backoff.attempt_count and now_us > self._echoed_us + self._settle_us
-        return self._context.rng.random() < share * self.backoff.get_probability(slot, is_fresh)
+        probability = share * self.backoff.get_probability(slot, is_fresh)
+        return self._context.rng.random() < max(probability, self.get_urgent_probability())
+
+    def get_urgent_probability(self) -> float:
+        """It falls with the failed attempts, so that many calls for help cannot jam each other."""
+        ratio = URGENT_ATTEMPT_COUNT / max(URGENT_ATTEMPT_COUNT, self._urgent_attempt_count)
+        return ratio**2 * self.has_urgent_record()
 
     def add_reservation(self, body: FrameBody, now_us: int) -> None:
         """In a report, request a window if a record has had its chance in one."""
@@ -119,6 +131,10 @@ class Window:
         own_records.sort(key=lambda each: isinstance(each, Message) != bool(attempt_count % 2))
         own_records.sort(key=lambda each: isinstance(each, Receipt))
         offers = [record for record, _ in self._offers.list_due_records(now_us)]
+        if self.has_urgent_record():  # Messages keep their order, so the earlier ones go with it.
+            kinds = {type(each) for each in own_records if is_urgent(each)}
+            own_records.sort(key=lambda each: not (is_urgent(each) or type(each) in kinds - {Cell}))
+            offers = []
         offers = [each for each in offers if each.key not in self._state.unacknowledged]
         records = own_records + offers if attempt_count % 3 < 2 else offers + own_records
         has_prefix, blocked_owners, added_count = bool(body.items), set(), 0
