@@ -45,7 +45,13 @@ def test_replayed_value_yields_to_the_current_one_and_repeats_no_message(start_m
     mesh = record_then_restart_reader(start_mesh, is_owner_dead=False, disk_actions=disk_actions)
     expected = mesh.read_cell("cho", "ana", CellKind.STATUS)
     assert expected.value == "new"
-    mesh.wait_until(lambda: mesh.read_cell("ben", "ana", CellKind.STATUS) == expected, 120)
+    mesh.wait_until(
+        lambda: (
+            mesh.read_cell("ben", "ana", CellKind.STATUS) == expected and read_texts(mesh, "ben")
+        ),
+        120,
+    )
+    mesh.advance(60)
     assert read_texts(mesh, "ben") == ["once"]
 
 

@@ -281,6 +281,7 @@ def test_message_from_a_lost_disk_is_not_silently_overtaken_at_a_returning_reade
     restart_node(mesh, "ana", disk_action)
     mesh.send_message("ana", "cho", "second")
     mesh.advance(30)
+    mesh.set_link_blocked("ana", "cho", True)  # So a node on the path of "second" holds "first".
     mesh.apply_action("heal")
     mesh.wait_until(lambda: len(read_texts(mesh, "cho")) == 2, 120)
     assert_ordered_or_announced(mesh, "cho")
@@ -515,7 +516,7 @@ def test_radio_returns_telemetry_that_its_wiped_owner_and_the_relay_lack(start_m
 
 def test_text_from_the_next_boot_does_not_complete_a_shutdown_notice(start_mesh, monkeypatch):
     """The reader has the notice but not its status, which is the first item that it hears next."""
-    mesh = start_mesh(["ana"])
+    mesh = start_mesh(["ana", "ben"])
 
     def is_lost(frame, _):
         has_status = CellKind.STATUS in list_cell_kinds(frame)

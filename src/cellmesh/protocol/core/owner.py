@@ -194,14 +194,13 @@ class Owner:
         if wall_us is None:
             return None
         # Either wall clock may be wrong: the one at the write, or the one at this boot.
-        stamped_us = wall_us - WALL_MARGIN_US - clock.offset_us
+        # The mesh clock lags a wall clock by one margin, and that one may lag this one by another.
+        stamped_us = wall_us - 2 * WALL_MARGIN_US - clock.offset_us
         times_us = [min(stamped_us, 0)] * (stamped_us < MAX_CLOCK_PAUSE_US)
         if clock.boot_wall_us is not None and wall_us < clock.boot_wall_us:
             times_us.append(wall_us - clock.boot_wall_us)
             if max(times_us) - times_us[-1] < 2 * WALL_MARGIN_US:
-                return times_us[
-                    -1
-                ]  # They agree, and this one has no error of another node's clock.
+                return times_us[-1]  # They agree, and this one has no other node's error.
         return max(times_us, default=0)
 
     def _restamp_cell(self, kind: int, stamp: int) -> None:
