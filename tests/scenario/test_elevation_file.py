@@ -72,6 +72,13 @@ def test_any_coordinate_system_gives_the_same_elevations(
     assert_slope_at_nodes(tmp_path)
 
 
+def test_elevations_without_a_unit_are_refused_if_the_coordinates_are_in_feet(tmp_path):
+    transform = rasterio.Affine(300, 0, 6.85e6, 0, -300, 2.15e6)
+    write_ridge_scenario(tmp_path, crs="EPSG:2226", transform=transform)
+    with pytest.raises(InputError, match=r"US survey foot.*--units ft"):
+        load_scenario(tmp_path)
+
+
 def test_srtm_tile_is_placed_by_its_name(tmp_path):
     write_ridge_scenario(tmp_path, name="N39W121.hgt")
     latitudes, longitudes = np.linspace(40, 39, 1201)[:, None], np.linspace(-121, -120, 1201)

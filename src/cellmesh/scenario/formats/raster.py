@@ -45,8 +45,14 @@ def read_elevations_m(dataset: rasterio.DatasetReader) -> NDArray[np.float32]:
             f"the file is an image (band_count={len(bands)}, type={dataset.dtypes[0]}); "
             "expected one band of elevations, not a map or a hillshade"
         )
+    unit = (dataset.units[0] or "").lower()
+    if not unit and dataset.crs.is_projected and dataset.crs.linear_units_factor[1] != 1:
+        raise InputError(
+            f"the coordinates have linear_units={dataset.crs.linear_units!r}, and the elevations "
+            "name no unit; set it with `rio edit-info FILE --bidx 1 --units ft`, or `--units m`"
+        )
     values: NDArray[np.float32] = dataset.read(1, out_dtype="float32", masked=True).filled(np.nan)
-    unit_m = METRES_PER_FOOT if (dataset.units[0] or "").lower() in FOOT_UNITS else 1
+    unit_m = METRES_PER_FOOT if unit in FOOT_UNITS else 1
     values *= dataset.scales[0] * unit_m
     values += dataset.offsets[0] * unit_m
     values[(values < ELEVATION_RANGE_M[0]) | (values > ELEVATION_RANGE_M[1])] = np.nan
