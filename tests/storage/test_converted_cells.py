@@ -35,6 +35,7 @@ from tests.support.old_disks import (
 )
 
 VALUES = dict(enumerate(["Ana", (12, -7), pack_telemetry(80, 21), "on scene"]))
+STAMP = 1_790_000_000_000
 TICK = 1 << 20
 TEXT_STAMP = 1_800_000_000 << 16
 
@@ -143,8 +144,8 @@ def test_format_6_keeps_its_cells_and_messages():
         "ana",
         {
             "format": 6,
-            "own/4": (9_000, (None, None, 0), 9_000, False, None),
-            "own/8": (8_000, None, 8_000, False, None),
+            "own/4": (STAMP + 9, (None, None, 0), STAMP + 9, False, None),
+            "own/8": (STAMP + 8, None, STAMP + 8, False, None),
             "cells/1/3": status,
             "cells/1/4": (1, 4, 6_000, (None, None, text_hash)),
             "cells/4/5": (4, 5, 1_000, identity),
@@ -153,7 +154,7 @@ def test_format_6_keeps_its_cells_and_messages():
     )
     state = core.state
     assert not any(state.store.cells[EMERGENCY])
-    assert [state.store.cells[kind][0].stamp for kind in (END, LOSS)] == [9_000, 8_000]
+    assert [state.store.cells[kind][0].stamp for kind in (END, LOSS)] == [STAMP + 9, STAMP + 8]
     assert state.store.cells[END][1] == Cell(1, END, 6_000, (None, None, text_hash))
     assert not state.view_owner(NODES["ben"].member, 0).is_last_write_missing
     assert state.directory.get_member(4) == dee

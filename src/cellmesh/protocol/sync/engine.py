@@ -44,6 +44,8 @@ ABSENCE_LAPS = 3  # A relay sends a record in about this many turns, so all may 
 MAX_LISTEN_LAPS = 4  # For a clock, by a node that receives frames which it cannot open.
 DEPENDENT_EXPOSURE = 0.01  # Of a repeater's turn, at a radio whose child hears no repeater well.
 FULL_DEMAND_MARGIN_DB = 25  # A relay that hears a radio this well answers it whatever others do.
+URGENT_SLOT_COUNT = 2
+URGENT_RELAY_COUNT = 5  # If all relays in range were at the front, so many would send at once.
 BEACON_RELAY_COUNT = 1.5  # A node hears about this many beacons in a lap,
 MIN_BEACON_PROBABILITY = 0.1  # and one from each relay within a neighbour timeout.
 
@@ -54,6 +56,8 @@ class Activity(Enum):
     WINDOW = auto()
     TURN = auto()
     BORROWED_TURN = auto()
+    URGENT_REPORT = auto()  # It takes two report slots, which a storm of messages leaves alone.
+    URGENT_TURN = auto()  # Out of turn.
     ADVERTISEMENT = auto()
     CLOCK_TURN = auto()  # An empty frame with the clock. It does not make its sender a relay.
 
@@ -124,6 +128,12 @@ class Gossip:
             slots[Activity.TURN] = self._turns.find_turn(first_slot, now_us)
         if Activity.BORROWED_TURN not in slots and self._may_borrow(now_us):
             slots[Activity.BORROWED_TURN] = grid.find_slot(SlotKind.TURN, first_slot)
+        if Activity.URGENT_REPORT not in slots and self._needs_urgent_report(now_us):
+            slots[Activity.URGENT_REPORT] = (
+                grid.find_slot(SlotKind.WINDOW, first_slot + URGENT_SLOT_COUNT) - URGENT_SLOT_COUNT
+            )
+        if Activity.URGENT_TURN not in slots and self._needs_urgent_turn():
+            slots[Activity.URGENT_TURN] = grid.find_slot(SlotKind.TURN, first_slot)
         # On another clock, a relay's turns may always collide with its neighbours' turns.
         needs_reports = (
             self.relay is None
@@ -390,6 +400,13 @@ class Gossip:
             frame = self._framer.create_frame(slot, has_clock=True)
         elif activity in (Activity.REPORT, Activity.EXTRA_REPORT):
             frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
+        elif activity is Activity.URGENT_REPORT:
+            frame = self._build_urgent_report(slot, now_us)
+        elif activity is Activity.URGENT_TURN:
+            probability = URGENT_RELAY_COUNT / (1 + self._offers.relay_count)
+            if self.relay and self._needs_urgent_turn() and context.rng.random() < probability:
+                frame = self._framer.create_frame(slot)
+                self.relay.add_urgent_records(frame.body, now_us)
         elif activity is Activity.WINDOW:
             frame = self._build_window(slot, now_us)
             if frame is None:
@@ -401,7 +418,7 @@ class Gossip:
             frame = self._build_turn(self.relay, slot, now_us)
         if frame is None:
             return
-        self._last_slot, body = slot, frame.body
+        self._last_slot, body = slot + (activity is Activity.URGENT_REPORT), frame.body
         if grid.get_kind(slot) is not SlotKind.REPORT:
             self._has_free_window = body.origin.is_turn and not context.is_repeater
         message_ids = self._fragmenter.list_message_ids(body.items)
@@ -479,7 +496,7 @@ class Gossip:
             and not self._state.unacknowledged
             and self._budget.has_surplus(now_us)
             and not self._backbone.needs_recruitment(now_us)
-            and self._discovery.claim_advertisement(route.root_rank, now_us)
+            and self._discovery.claim_advertisement(now_us)
         )
         if not is_due or (not has_row and self._discovery.is_slot_idle(slot, now_us)):
             return is_due
@@ -527,6 +544,30 @@ class Gossip:
             and now_us < self._turn_us + ABSENCE_LAPS * self.grid.lap_us
             and self.relay.has_backlog()
             and self._budget.has_reserve(now_us)
+        )
+
+    def _needs_urgent_report(self, now_us: int) -> bool:
+        return (
+            self.relay is None
+            and self._window.has_urgent_record()
+            and now_us < self._turn_us + ABSENCE_LAPS * self.grid.turn_interval_us
+            and self._budget.has_reserve(now_us)
+        )
+
+    def _build_urgent_report(self, slot: int, now_us: int) -> OutgoingFrame | None:
+        window, frame = self._window, self._framer.create_frame(slot, False, URGENT_SLOT_COUNT)
+        if self._context.rng.random() >= window.get_urgent_probability():
+            return None
+        window.add_records(frame.body, now_us)
+        return frame
+
+    def _needs_urgent_turn(self) -> bool:
+        """A relay on a single path borrows turns and uses windows for any message."""
+        relay = self.relay
+        return (
+            relay is not None
+            and self._offers.relay_count > MAX_SPARSE_COUNT
+            and relay.queue.has_new_urgent_item()
         )
 
     def _build_window(self, slot: int, now_us: int) -> OutgoingFrame | None:
@@ -581,6 +622,7 @@ class Gossip:
         )
         frame = self._framer.create_frame(slot, has_clock=is_beacon)
         body = frame.body
+        relay.add_urgent_records(body, now_us)
         # On a single path, the root's tick must cross every hop before the root times out.
         needs_topology = is_beacon or (has_room and not relay.queue.has_parallel_paths())
         if needs_topology:
@@ -640,7 +682,8 @@ class Gossip:
         if self._offers.has_records():
             for row in rows if origin.is_turn else new_rows:
                 for cell in filter(None, (row.position, row.telemetry)):
-                    self._offers.note_echo(cell, now_us)
+                    if cell == state.store.cells[cell.kind][cell.owner]:
+                        self._offers.note_echo(cell, now_us)
         for row in rows:
             if row.address == self._context.address and origin.is_turn:
                 self.uplink.reporter.note_echo(row, is_local)
@@ -648,6 +691,9 @@ class Gossip:
                     state.note_held_elsewhere(cell)
             elif row.address == origin.sender and row.form and self.relay is not None:
                 self._return_lost_cells(row, demand, now_us)
+        for cell in state.list_disowned_cells():
+            if origin.is_turn and self.relay is None:
+                self._records.offer_record(cell, demand, now_us)
         if self.relay is not None:
             if not self.relay.queue.has_parallel_paths():
                 exposure *= SINGLE_PATH_EXPOSURE
