@@ -212,7 +212,9 @@ class ItemGenerator:
             mask = (1 + self._draw_integer()) << self._draw_integer(MAX_NODE_COUNT - 30)
         else:
             bits = 1 << NEIGHBOUR_COUNT | rng.getrandbits(NEIGHBOUR_COUNT)
-            mask = bits << origin.sender >> NEIGHBOUR_COUNT
+            mask = (
+                bits << origin.sender >> NEIGHBOUR_COUNT | rng.randrange(2) << self._draw_address()
+            )
         return frames.Confirmations(message_id, mask, is_request)
 
     def _draw_range(self, max_count):

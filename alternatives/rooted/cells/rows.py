@@ -26,7 +26,7 @@ MAX_COORDINATE = (1 << 30) - 1  # What the wire holds; the Earth needs 2^28 at t
 SUBTICK_BITS = 20
 SUBTICK_MASK = (1 << SUBTICK_BITS) - 1
 
-IDENTITY, POSITION, TELEMETRY, STATUS = CELL_KINDS = tuple(int(kind) for kind in CellKind)
+IDENTITY, POSITION, TELEMETRY, STATUS = CELL_KINDS = tuple(int(kind) for kind in CellKind)[:4]
 
 
 class Stamp(NamedTuple):

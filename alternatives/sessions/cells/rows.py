@@ -16,7 +16,7 @@ SUBTICK_MASK = (1 << SUBTICK_BITS) - 1
 # Set in a sequence whose value is from an earlier boot: the clock may have stood still since then.
 UNDATED_FLAG = 1
 
-IDENTITY, POSITION, TELEMETRY, STATUS = CELL_KINDS = tuple(int(kind) for kind in CellKind)
+IDENTITY, POSITION, TELEMETRY, STATUS = CELL_KINDS = tuple(int(kind) for kind in CellKind)[:4]
 ROW_KINDS = (POSITION, TELEMETRY)
 TEXT_KINDS = (IDENTITY, STATUS)  # Their sequences count from 1 in each session.
 TEXT_COUNTER_BITS = 16  # A text stamp is the wall clock in seconds, and a counter within it.

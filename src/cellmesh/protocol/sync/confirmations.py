@@ -1,11 +1,12 @@
 """When a node sends confirmations. They only ride in frames that it sends anyway.
 
-A recipient reports its own until a turn has it. A relay passes new members on. Whatever that
-loses, a relay or the message's sender requests again, ever more rarely, and only while a missing
-recipient is alive or some node has just returned. See journal/urgent-and-confirmations.md.
+A recipient reports its own until a turn has it, and once any that it overhears and no turn has.
+A relay passes new members on. Whatever that loses, a relay or the message's sender requests again,
+ever more rarely, and only while a missing recipient is alive or some node has just returned.
+See journal/urgent-and-confirmations.md.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
@@ -15,6 +16,7 @@ from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.values import MessageId
+from cellmesh.protocol.wire.confirmation_codec import get_neighbour_mask
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Confirmations, FrameOrigin
 
@@ -22,6 +24,7 @@ TURN_SHARE = 0.25  # The most that confirmations take of a turn.
 BLOCK_SIZE = 8  # A turn has all known members of a block of addresses, which lengthens the runs.
 FULL_PRIORITY_COUNT = 12  # So many second-hand members are worth a message's id in every turn.
 MAX_REQUEST_INTERVAL_US = GONE_TIMEOUT_US // 3
+MAX_CARRIED_COUNT = 2  # So many overheard confirmations fit into a report.
 EAGER_REPORT_COUNT = 2  # Later attempts take every second report, so that rows get through.
 
 
@@ -33,6 +36,8 @@ class _Progress:
     repeat_mask: int = 0  # and those of them that it sends twice.
     report_count: int | None = None  # Of its own confirmation, while no turn has had that.
     is_delivered: bool = False
+    # By address: when a turn should have had a confirmation that this node overheard.
+    echoes_due_us: dict[int, int] = field(default_factory=dict)
 
 
 class ConfirmationExchange:
@@ -41,6 +46,7 @@ class ConfirmationExchange:
         self._state = state
         self._sets = state.confirmed
         self._own_bit = 1 << context.address
+        self._echo_timeout_us = grid.turn_interval_us
         self._min_interval_us = max(grid.cycle_us // 2, 2 * grid.turn_interval_us)
         self._first_request_us = grid.cycle_us + self._min_interval_us  # Each owner has reported.
         self._has_reported = False  # In its last report.
@@ -64,6 +70,8 @@ class ConfirmationExchange:
             return
         is_sparse = self.relay_count < MAX_SPARSE_COUNT
         if origin.is_turn:
+            for address in [each for each in progress.echoes_due_us if item.mask >> each & 1]:
+                del progress.echoes_due_us[address]
             if item.mask & self._own_bit:
                 progress.report_count, progress.is_delivered = None, True
             if not is_sparse and self._context.rng.random() < exposure:
@@ -73,6 +81,8 @@ class ConfirmationExchange:
         if new_mask := self._sets.merge_mask(item.message_id, item.mask):
             progress.due_mask |= new_mask
             progress.repeat_mask |= new_mask if is_sparse or not origin.is_turn else 0
+            for address in () if origin.is_turn else list_addresses(new_mask):
+                progress.echoes_due_us[address] = now_us + self._echo_timeout_us
             progress.interval_us = self._min_interval_us
             progress.request_us = min(progress.request_us, now_us + self._first_request_us)
 
@@ -87,11 +97,23 @@ class ConfirmationExchange:
         ]
         if pending and not (has_reported and min(pending)[0] >= EAGER_REPORT_COUNT):
             count, _, key = min(pending)
-            self._has_reported = body.add_item(Confirmations(key, self._sets.masks[key]))
+            self._has_reported = self._add_report(body, key, now_us)
             self._progress[key].report_count = count + self._has_reported
         elif not has_reported:
             own_keys = [key for key in self._progress if key.sender == self._context.address]
             self._has_reported = self._add_request(body, own_keys, 0, now_us)
+        if not (pending or self._has_reported):
+            for key, progress in self._progress.items():
+                if progress.is_delivered and self._list_unechoed(progress, now_us):
+                    self._add_report(body, key, now_us)
+                    return
+
+    def fill_spare_room(self, body: FrameBody, now_us: int) -> None:
+        """Take an extra frame or a window, which a weak radio gets through more often."""
+        self._update_progress(now_us)
+        for key, progress in self._progress.items():
+            if progress.report_count is not None:
+                self._add_report(body, key, now_us)
 
     def fill_turn(self, body: FrameBody, now_us: int) -> None:
         self._update_progress(now_us)
@@ -100,8 +122,7 @@ class ConfirmationExchange:
         rng, reserved_bits = self._context.rng, int(body.free_bits * (1 - TURN_SHARE))
         is_sparse = self.relay_count < MAX_SPARSE_COUNT
         for key, progress in rng.sample(list(self._progress.items()), len(self._progress)):
-            due_mask = progress.due_mask if key.sender != self._context.address else 0
-            due_mask = due_mask or progress.due_mask * is_sparse
+            due_mask = progress.due_mask
             priority = due_mask.bit_count() / FULL_PRIORITY_COUNT
             if due_mask and (is_sparse or progress.repeat_mask or rng.random() < priority):
                 item = Confirmations(key, self._sets.masks[key])
@@ -122,6 +143,21 @@ class ConfirmationExchange:
                 progress.is_delivered, progress.report_count = True, 0
                 progress.due_mask |= self._own_bit
                 progress.repeat_mask |= self._own_bit
+
+    def _list_unechoed(self, progress: _Progress, now_us: int) -> list[int]:
+        addresses = [each for each, due_us in progress.echoes_due_us.items() if due_us <= now_us]
+        return addresses[:MAX_CARRIED_COUNT]
+
+    def _add_report(self, body: FrameBody, key: MessageId, now_us: int) -> bool:
+        """Return whether this node's own confirmation was added."""
+        progress = self._progress[key]
+        mask = self._sets.masks[key] & get_neighbour_mask(self._context.address)
+        carried = self._list_unechoed(progress, now_us)
+        if not body.add_item(Confirmations(key, mask | create_mask(carried))):
+            return body.add_item(Confirmations(key, mask))
+        for address in carried:
+            del progress.echoes_due_us[address]
+        return True
 
     def _note_send(self, progress: _Progress, mask: int) -> None:
         progress.due_mask &= ~mask | progress.repeat_mask

@@ -311,6 +311,7 @@ class Uplink:
         if not (body.items or frame.has_clock):
             return None
         if is_extra:
+            self.confirmations.fill_spare_room(body, now_us)
             self._spend_token(now_us, has_mail)
             if is_due:
                 self._retry_us = (
@@ -352,6 +353,7 @@ class Uplink:
         # Of a group of unheard radios, whichever frame gets through has to renew them all.
         if self.reporter.get_unheard_us(now_us) > STALE_AGE_US or self.window.are_turns_lost:
             self.voucher.add_sets(body, 0, now_us, None)
+        self.confirmations.fill_spare_room(body, now_us)
         if has_due_records:
             self.window.note_attempt(body, slot)
         if usage is not None or not has_due_records:
