@@ -16,7 +16,7 @@ from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.values import MessageId
-from cellmesh.protocol.wire.confirmation_codec import get_neighbour_mask
+from cellmesh.protocol.wire.confirmation_codec import MAX_CARRIED_COUNT, get_neighbour_mask
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Confirmations, FrameOrigin
 
@@ -24,7 +24,6 @@ TURN_SHARE = 0.25  # The most that confirmations take of a turn.
 BLOCK_SIZE = 8  # A turn has all known members of a block of addresses, which lengthens the runs.
 FULL_PRIORITY_COUNT = 12  # So many second-hand members are worth a message's id in every turn.
 MAX_REQUEST_INTERVAL_US = GONE_TIMEOUT_US // 3
-MAX_CARRIED_COUNT = 2  # So many overheard confirmations fit into a report.
 EAGER_REPORT_COUNT = 2  # Later attempts take every second report, so that rows get through.
 
 

@@ -3,13 +3,16 @@
 import re
 
 from cellmesh.protocol.core.confirmations import create_mask, list_addresses
+from cellmesh.protocol.core.records import SESSION_ID_BITS
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT
 from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
 from cellmesh.protocol.wire.frames import Confirmations, FrameOrigin
-from cellmesh.protocol.wire.record_codec import RecordContext, read_id, write_id
+from cellmesh.protocol.wire.record_codec import NUMBER_ORDER, RecordContext, read_id, write_id
 
-NEIGHBOUR_COUNT = 4  # A report has a bit for each of so many addresses before its sender's.
+NEIGHBOUR_COUNT = 3  # A report has a bit for each of so many addresses before its sender's.
+MAX_CARRIED_COUNT = 2  # And so many other addresses fit into it.
+REQUEST_CODE = MAX_CARRIED_COUNT + 1  # In a report, instead of their count.
 GAP_ORDER = 1
 RUN_ORDER = 2
 
@@ -23,18 +26,36 @@ def _create_context(origin: FrameOrigin) -> RecordContext:
     return RecordContext(origin.sender, origin.session_id, 0, None)
 
 
+def _write_report(writer: BitWriter, item: Confirmations, sender: int) -> None:
+    """Most fixes fit beside this only since it has no flag for an implied field."""
+    others = list_addresses(item.mask & ~get_neighbour_mask(sender))
+    assert item.mask >> sender & 1 and len(others) <= MAX_CARRIED_COUNT, f"{sender=} has {item=}"
+    writer.write_unsigned(len(others))
+    for address in (item.message_id.sender, *others):
+        writer.write_bits(address, ADDRESS_BITS)
+    writer.write_bits(item.message_id.session_id, SESSION_ID_BITS)
+    writer.write_unsigned(item.message_id.number - 1, NUMBER_ORDER)
+    bits = item.mask << NEIGHBOUR_COUNT >> sender
+    writer.write_bits(bits % (1 << NEIGHBOUR_COUNT), NEIGHBOUR_COUNT)
+
+
+def _read_report(reader: BitReader, other_count: int, sender: int) -> Confirmations:
+    owner, *others = (reader.read_bits(ADDRESS_BITS) for _ in range(1 + other_count))
+    session_id, number = reader.read_bits(SESSION_ID_BITS), reader.read_unsigned(NUMBER_ORDER) + 1
+    bits = 1 << NEIGHBOUR_COUNT | reader.read_bits(NEIGHBOUR_COUNT)
+    mask = bits << sender >> NEIGHBOUR_COUNT | create_mask(set(others))
+    return Confirmations(MessageId(owner, session_id, number), mask)
+
+
 def write_confirmations(writer: BitWriter, item: Confirmations, origin: FrameOrigin) -> None:
-    """A report that is no request must have its sender's bit."""
-    write_id(writer, item.message_id, _create_context(origin))
-    if not writer.write_flag(item.is_request) and not origin.is_turn:
-        bits = item.mask << NEIGHBOUR_COUNT >> origin.sender
-        assert bits >> NEIGHBOUR_COUNT & 1, f"mask={item.mask} lacks sender={origin.sender}"
-        writer.write_bits(bits % (1 << NEIGHBOUR_COUNT), NEIGHBOUR_COUNT)
-        others = list_addresses(item.mask & ~get_neighbour_mask(origin.sender))
-        writer.write_unsigned(len(others))
-        for address in others:
-            writer.write_bits(address, ADDRESS_BITS)
+    if origin.is_turn:
+        writer.write_flag(item.is_request)
+    elif item.is_request:
+        writer.write_unsigned(REQUEST_CODE)
+    else:
+        _write_report(writer, item, origin.sender)
         return
+    write_id(writer, item.message_id, _create_context(origin))
     runs, end = list(re.finditer("1+", f"{item.mask:b}"[::-1])), -1
     writer.write_unsigned(len(runs) - 1, RUN_ORDER)
     for run in runs:
@@ -44,12 +65,10 @@ def write_confirmations(writer: BitWriter, item: Confirmations, origin: FrameOri
 
 
 def read_confirmations(reader: BitReader, origin: FrameOrigin) -> Confirmations:
+    if not origin.is_turn and (code := reader.read_unsigned(0, REQUEST_CODE)) != REQUEST_CODE:
+        return _read_report(reader, code, origin.sender)
+    is_request = not origin.is_turn or reader.read_flag()
     message_id = MessageId(*read_id(reader, _create_context(origin)))
-    if not (is_request := reader.read_flag()) and not origin.is_turn:
-        bits = 1 << NEIGHBOUR_COUNT | reader.read_bits(NEIGHBOUR_COUNT)
-        others = {reader.read_bits(ADDRESS_BITS) for _ in range(reader.read_unsigned())}
-        mask = bits << origin.sender >> NEIGHBOUR_COUNT | create_mask(others)
-        return Confirmations(message_id, mask)
     mask, end = 0, -1
     for _ in range(reader.read_unsigned(RUN_ORDER) + 1):
         start = end + 1 + reader.read_unsigned(GAP_ORDER)
