@@ -12,6 +12,7 @@ from cellmesh.gateways.follower import locate_node
 from cellmesh.live.log_handler import NonBlockingHandler
 
 PORT_RANGE = click.IntRange(0, 65535)
+INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 PORT_HELP = "0 selects a free port."
 
 
@@ -56,26 +57,48 @@ def serve_meshtastic(data_directory: Path, node_name: str, port: int) -> None:
     show_envvar=True,
     help="The secret that browsers must present; 16 characters or more.",
 )
+@click.option(
+    "--tiles",
+    "tile_paths",
+    type=INPUT_FILE,
+    multiple=True,
+    help="A base map of raster tiles, as MBTiles or PMTiles. Repeatable; the last is on top.",
+)
+@click.option(
+    "--overlay",
+    "overlay_paths",
+    type=INPUT_FILE,
+    multiple=True,
+    help="A GeoJSON file to draw on the map. Repeatable.",
+)
 def serve_web(
-    data_directory: Path, node_name: str, port: int, host: str, token: str | None
+    data_directory: Path,
+    node_name: str,
+    port: int,
+    host: str,
+    token: str | None,
+    tile_paths: tuple[Path, ...],
+    overlay_paths: tuple[Path, ...],
 ) -> None:
     """Serve the map, messages and roll call as a node sees them."""
     import asyncio
 
     from cellmesh.gateways.web.access import AccessPolicy
+    from cellmesh.gateways.web.base_map.routes import BaseMap
     from cellmesh.gateways.web.mirror import NodeMirror
     from cellmesh.gateways.web.server import serve_page
     from cellmesh.gateways.web.sightings import SightingLog
 
     policy = AccessPolicy(host, token)
     locator = locate_node(data_directory, node_name)
+    base_map = BaseMap(data_directory, tile_paths, overlay_paths)
     sighting_log = SightingLog(locator.get_state_path("page", "sqlite"), locator.address)
     mirror = NodeMirror(locator, sighting_log)
 
     async def serve_until_terminated() -> None:
         # The default handler would raise KeyboardInterrupt inside whichever task is running.
         task = asyncio.create_task(
-            serve_page(mirror, policy, port, lambda url: click.echo(f"Open {url}"))
+            serve_page(mirror, base_map, policy, port, lambda url: click.echo(f"Open {url}"))
         )
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
         await task

@@ -20,7 +20,7 @@ from cellmesh.channel.propagation import CONNECTED_MARGIN_DB, Propagation
 from cellmesh.errors import InputError
 from cellmesh.planning.link_sources import is_model_contradicted
 from cellmesh.planning.repeater_links import LinkSource, RepeaterLink
-from cellmesh.scenario.elevation_grid import decode_elevations
+from cellmesh.scenario.elevation_grid import compute_hillshade, decode_elevations
 from cellmesh.scenario.model import (
     DEFAULT_ANTENNA_HEIGHTS_M,
     DEFAULT_TX_POWERS_DBM,
@@ -149,10 +149,7 @@ def _draw_hillshade(
     points_m = _create_grid_m(centre_km, half_size_km, HILLSHADE_POINT_COUNT)
     cells = grid.locate_cells(*projection.unproject(points_m.reshape(2, -1)))
     elevations_m = grid.interpolate_elevations_m(cells).reshape(points_m.shape[1:])
-    north_slopes, east_slopes = np.gradient(elevations_m, points_m[1, :, 0], points_m[0, 0])
-    # The cosine between the ground's normal and light from 45 degrees above the north-west.
-    brightness = (east_slopes - north_slopes) / 2 + math.sqrt(0.5)
-    brightness /= np.sqrt(1 + east_slopes**2 + north_slopes**2)
+    brightness = compute_hillshade(elevations_m, points_m[1, :, 0], points_m[0, 0])
     colormap = colormaps["gray"].with_extremes(bad=NO_ELEVATION_COLOR)
     _draw_image(axes, brightness, half_size_km, cmap=colormap, vmin=-0.3, vmax=0.85)
     if np.isnan(brightness).any():

@@ -110,6 +110,16 @@ class ElevationGrid:
         )
 
 
+def compute_hillshade(elevations_m: Floats, northings_m: Floats, eastings_m: Floats) -> Floats:
+    """Return the cosine between the ground's normal and light from 45 degrees above the north-west.
+
+    `northings_m` locates the rows of `elevations_m`, and `eastings_m` its columns.
+    """
+    north_slopes, east_slopes = np.gradient(elevations_m, northings_m, eastings_m)
+    products = (east_slopes - north_slopes) / 2 + math.sqrt(0.5)
+    return np.asarray(products / np.sqrt(1 + east_slopes**2 + north_slopes**2))
+
+
 @functools.lru_cache(maxsize=2)
 def decode_elevations(file: ElevationFile) -> ElevationGrid:
     process = subprocess.run(

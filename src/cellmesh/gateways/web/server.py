@@ -21,6 +21,7 @@ from cellmesh.gateways.web.access import (
     add_security_headers,
     create_access_middleware,
 )
+from cellmesh.gateways.web.base_map.routes import BaseMap
 from cellmesh.gateways.web.export import (
     DEFAULT_OVERDUE_THRESHOLD_S,
     encode_geojson,
@@ -49,10 +50,16 @@ class SendRequest(msgspec.Struct, forbid_unknown_fields=True):
 
 
 async def serve_page(
-    mirror: NodeMirror, policy: AccessPolicy, port: int, report_url: Callable[[str], None]
+    mirror: NodeMirror,
+    base_map: BaseMap,
+    policy: AccessPolicy,
+    port: int,
+    report_url: Callable[[str], None],
 ) -> None:
     """Serve until cancelled. `report_url` is called once the page can be opened."""
-    runner = web.AppRunner(create_application(mirror, policy), access_log=None, shutdown_timeout=1)
+    application = create_application(mirror, policy)
+    application.add_routes(base_map.list_routes())
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=1)
     await runner.setup()
     mirror.start()
     try:

@@ -19,6 +19,7 @@ export class Composer {
   #drafts; // { recipient, text } by conversation ID, for all tabs. Each has a text.
   #shownDraftJson; // The stored draft that the form last showed or wrote.
   #otherChannels = [];
+  #radios = [];
   #handleChange;
   outbox;
 
@@ -61,11 +62,16 @@ export class Composer {
 
   renderRecipients(radios) {
     this.#otherChannels = listOtherChannels(radios);
-    const names = radios.filter((radio) => !radio.isLocal).map((radio) => radio.name);
+    this.#radios = radios.filter((radio) => !radio.isLocal);
+    const channels = [...listOwnChannels(radios), ...this.#otherChannels];
+    // The browser matches the typed text against an option's label too, and inserts its value.
     renderList(
       getElement("recipients"),
-      [...listOwnChannels(radios), ...this.#otherChannels, ...names].map((key) => ({ key })),
-      ({ key }) => new Option(key, key),
+      [
+        ...channels.map((key) => ({ key, label: key })),
+        ...this.#radios.map(({ name, label }) => ({ key: name, label })),
+      ],
+      ({ key, label }) => new Option(label, key),
     );
     this.#renderForm();
   }
@@ -129,10 +135,18 @@ export class Composer {
       textContent: `${isTooLong ? "Too long: " : ""}${sizeBytes} of ${MAX_MESSAGE_SIZE_BYTES} bytes`,
     });
     getElement("send").disabled = isTooLong || !text.trim();
-    renderText("send", recipient ? `Send to ${recipient}` : "Send");
+    const radio = this.#radios.find(({ name }) => isSameRecipient(name, recipient));
+    renderText("send", recipient ? `Send to ${radio?.label ?? recipient}` : "Send");
+    // Any radio can choose any display name, so one never selects the recipient by itself.
+    const namesakes = this.#radios
+      .filter(({ display_name }) => display_name && isSameRecipient(display_name, recipient))
+      .map(({ name }) => name);
     const defaultRecipient = getRecipient(this.#conversationId);
     const channel = this.#otherChannels.find((name) => isSameRecipient(name, recipient));
     const warnings = [
+      !radio &&
+        namesakes.length &&
+        `That is a display name. Address the radio as ${namesakes.join(" or ")}.`,
       recipient &&
         defaultRecipient &&
         this.#isReaddressed(recipient) &&

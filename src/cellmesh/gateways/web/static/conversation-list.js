@@ -10,19 +10,17 @@ import {
   listOwnChannels,
 } from "./conversations.js";
 import { createBadge, createElement, getElement, renderList, renderText } from "./dom.js";
+import { createLabelLookup } from "./radios.js";
 
-const createOption = ({ key, count, hasDraft }) =>
-  new Option(
-    getConversationLabel(key) + (count ? ` (${count})` : "") + (hasDraft ? " · draft" : ""),
-    key,
-  );
+const createOption = ({ key, label, count, hasDraft }) =>
+  new Option(label + (count ? ` (${count})` : "") + (hasDraft ? " · draft" : ""), key);
 
-function createUnreadButton({ key, count }) {
+function createUnreadButton({ key, label, count }) {
   const isDirect = isRadioConversation(key);
   const button = createElement(
     "button",
     { value: key, className: isDirect ? "direct" : "" },
-    `${getConversationLabel(key)} `,
+    `${label} `,
     createBadge(count, isDirect ? "unread" : ""),
   );
   return createElement("li", {}, button);
@@ -33,10 +31,16 @@ export function renderConversations(entries, unreadEntries, radios, selectedId, 
   for (const id of unreadEntries.map(getPrimaryConversationId)) {
     unreadCounts.set(id, (unreadCounts.get(id) ?? 0) + 1);
   }
+  const getLabel = createLabelLookup(radios);
   const renderIds = (containerId, ids, createRow) =>
     renderList(
       getElement(containerId),
-      ids.map((key) => ({ key, count: unreadCounts.get(key), hasDraft: draftIds.includes(key) })),
+      ids.map((key) => ({
+        key,
+        label: getLabel(getConversationLabel(key)),
+        count: unreadCounts.get(key),
+        hasDraft: draftIds.includes(key),
+      })),
       createRow,
     );
   const activeIds = new Set([...entries.map(getPrimaryConversationId), selectedId, ...draftIds]);

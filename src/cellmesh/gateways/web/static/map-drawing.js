@@ -1,8 +1,7 @@
-// Draws the graticule, the scale bar, the markers and their labels on a 2D canvas.
+// Draws the graticule, the markers and their labels on a 2D canvas.
 
 import { formatDuration } from "./format.js";
 import { CONDITIONS, getAgeColour } from "./radios.js";
-import { wrapLongitude } from "./viewport.js";
 
 const FONT = '11px system-ui, "Segoe UI", Roboto, "Noto Sans", sans-serif';
 const TEXT_COLOUR = "#17232b";
@@ -11,7 +10,7 @@ const CONDITION_COLOURS = { gone: "#b42318", overdue: "#b45309", shutDown: "#5b6
 const LABEL_HEIGHT_PX = 14;
 const LABEL_OFFSET_PX = 12;
 const MAX_LABEL_CANDIDATE_COUNT = 250;
-const MIN_OVERVIEW_METRES_PER_PIXEL = 12;
+const MAX_OVERVIEW_ZOOM = 13.25;
 
 // The drawing order of markers. A landmark is a repeater, a search result or one of many alerts.
 export const PRIORITIES = { dimmed: 0, normal: 1, landmark: 2, alert: 3, local: 4, selected: 5 };
@@ -22,44 +21,34 @@ function getRoundStep(maximum) {
   return magnitude * ([5, 2].find((factor) => factor * magnitude <= maximum) ?? 1);
 }
 
-export function drawGraticule(context, viewport) {
-  const { width, height } = viewport;
-  const listLines = (centre, pixelsPerDegree, sizePx) => {
-    const step = getRoundStep(220 / pixelsPerDegree);
+export const wrapLongitude = (degrees) => degrees - 360 * Math.round(degrees / 360);
+
+export function drawGraticule(context, map) {
+  const [bounds, centre, size] = [map.getBounds(), map.getCenter(), map.getSize()];
+  if (!size.x || !size.y) return;
+  const listLines = (minimum, maximum, sizePx) => {
+    const step = getRoundStep(((maximum - minimum) * 220) / sizePx);
     const digitCount = Math.max(0, -Math.floor(Math.log10(step)));
-    const firstIndex = Math.ceil((centre - sizePx / 2 / pixelsPerDegree) / step);
-    return Array.from({ length: Math.ceil(sizePx / pixelsPerDegree / step) }, (_, index) => {
-      const degrees = (firstIndex + index) * step;
-      const text = `${wrapLongitude(degrees).toFixed(digitCount)}°`;
-      return { offsetPx: Math.round((degrees - centre) * pixelsPerDegree), text };
+    return Array.from({ length: Math.ceil((maximum - minimum) / step) }, (_, index) => {
+      const degrees = (Math.ceil(minimum / step) + index) * step;
+      return { degrees, text: `${wrapLongitude(degrees).toFixed(digitCount)}°` };
     });
   };
-  const meridians = listLines(viewport.longitude, viewport.pixelsPerLongitude, width);
-  const parallels = listLines(viewport.latitude, viewport.pixelsPerLatitude, height);
-  context.fillStyle = "#dddccf";
-  for (const { offsetPx } of meridians)
-    context.fillRect(Math.round(width / 2) + offsetPx, 0, 1, height);
-  for (const { offsetPx } of parallels)
-    context.fillRect(0, Math.round(height / 2) - offsetPx, width, 1);
+  const drawLine = (rectangle, text, x, y) => {
+    context.fillStyle = "rgb(60 60 30 / 12%)";
+    context.fillRect(...rectangle);
+    context.fillStyle = "#5f6055";
+    context.fillText(text, x, y);
+  };
   context.font = FONT;
-  context.fillStyle = "#77786b";
-  for (const { offsetPx, text } of meridians) context.fillText(text, width / 2 + offsetPx + 4, 13);
-  for (const { offsetPx, text } of parallels) {
-    const y = height / 2 - offsetPx - 4;
-    if (y > 2 * LABEL_HEIGHT_PX) context.fillText(text, 4, y);
+  for (const { degrees, text } of listLines(bounds.getWest(), bounds.getEast(), size.x)) {
+    const { x } = map.latLngToContainerPoint([centre.lat, degrees]);
+    drawLine([x, 0, 1, size.y], text, x + 4, 13);
   }
-}
-
-export function drawScaleBar(context, { width, height, metresPerPixel }) {
-  const lengthM = getRoundStep(120 * metresPerPixel);
-  const lengthPx = lengthM / metresPerPixel;
-  const [x, y] = [width - 16 - lengthPx, height - 18];
-  context.fillStyle = TEXT_COLOUR;
-  context.fillRect(x, y, lengthPx, 2);
-  context.fillRect(x, y - 5, 2, 5);
-  context.fillRect(x + lengthPx - 2, y - 5, 2, 5);
-  context.fillText(lengthM < 1000 ? `${lengthM} m` : `${lengthM / 1000} km`, x + 6, y - 5);
-  context.fillText("N ↑", width - 34, y - 22);
+  for (const { degrees, text } of listLines(bounds.getSouth(), bounds.getNorth(), size.y)) {
+    const { y } = map.latLngToContainerPoint([degrees, centre.lng]);
+    drawLine([0, y, size.x, 1], y > 2 * LABEL_HEIGHT_PX ? text : "", 4, y - 4);
+  }
 }
 
 function traceShape(context, kind, x, y, radius) {
@@ -77,8 +66,8 @@ function traceShape(context, kind, x, y, radius) {
 }
 
 /** `markers` are { radio, x, y, isMatch, priority }, in ascending order of priority. */
-export function drawMarkers(context, markers, { colourField, selectedName, metresPerPixel }) {
-  const radius = metresPerPixel > MIN_OVERVIEW_METRES_PER_PIXEL ? 4.5 : 6;
+export function drawMarkers(context, markers, { colourField, selectedName, zoom }) {
+  const radius = zoom <= MAX_OVERVIEW_ZOOM ? 4.5 : 6;
   for (const { radio, x, y, isMatch } of markers) {
     // A repeater writes its position once per boot, so the age of its fix says nothing.
     const isFixed = radio.kind === "repeater" && colourField === "fixAgeS";
@@ -116,9 +105,9 @@ function getLabelText(radio, colourField) {
  * Label markers in descending order of priority, on their right or else on their left.
  * No label covers another, and only those above `PRIORITIES.landmark` may cover a marker.
  */
-export function drawLabels(context, markers, { colourField, metresPerPixel, width }) {
+export function drawLabels(context, markers, { colourField, zoom, width }) {
   const boxes = [];
-  const isOverview = metresPerPixel > MIN_OVERVIEW_METRES_PER_PIXEL;
+  const isOverview = zoom <= MAX_OVERVIEW_ZOOM;
   const minPriority = isOverview ? PRIORITIES.landmark : PRIORITIES.normal;
   const candidates = markers.filter(({ priority }) => priority >= minPriority);
   Object.assign(context, { font: FONT, lineWidth: 3, lineJoin: "round", strokeStyle: "#f8f7f1" });

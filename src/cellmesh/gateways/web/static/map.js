@@ -1,69 +1,70 @@
-// The map: which markers it shows, and how it reacts to the pointer and the keyboard.
+// The map: which markers it shows, where it looks, and what the pointer selects.
 
-import { createElement, getElement } from "./dom.js";
+import { MAX_ZOOM, loadBaseMap } from "./base-map.js";
+import { CanvasLayer } from "./canvas-layer.js";
+import { createElement, getElement, renderText } from "./dom.js";
 import { formatFixAge, formatHeardAge } from "./format.js";
-import { PRIORITIES, drawGraticule, drawLabels, drawMarkers, drawScaleBar } from "./map-drawing.js";
+import * as L from "./leaflet.js";
+import {
+  PRIORITIES,
+  drawGraticule,
+  drawLabels,
+  drawMarkers,
+  wrapLongitude,
+} from "./map-drawing.js";
 import { AGE_CLASSES } from "./radios.js";
-import { Viewport } from "./viewport.js";
 
 const HIT_RADIUS_PX = 14;
 const MAX_ALERT_COUNT = 15;
-const CLICK_TOLERANCE_PX = 5;
-const ZOOM_FACTOR = 1.6;
-const SELECTION_METRES_PER_PIXEL = 4;
-const PAN_KEYS = {
-  ArrowLeft: [80, 0],
-  ArrowRight: [-80, 0],
-  ArrowUp: [0, 80],
-  ArrowDown: [0, -80],
-};
-const ZOOM_KEYS = { "+": ZOOM_FACTOR, "=": ZOOM_FACTOR, "-": 1 / ZOOM_FACTOR };
+const SELECTION_ZOOM = 15;
+const FIT_OPTIONS = { padding: [45, 45], maxZoom: 16, animate: false };
+
+/** Use the longitude that is nearest to `origin`, so that a mesh may span the antimeridian. */
+const locateRadio = ({ latitude, longitude }, origin) => [
+  latitude,
+  origin + wrapLongitude(longitude - origin),
+];
 
 export class RadioMap {
-  #canvas = getElement("map");
-  #viewport = new Viewport();
+  #map = L.map("map", {
+    center: [0, 0],
+    zoom: 2,
+    minZoom: 2,
+    maxZoom: MAX_ZOOM,
+    zoomSnap: 0.25,
+    preferCanvas: true,
+    trackResize: false,
+    zoomControl: false,
+    attributionControl: false,
+  });
+  #layer = new CanvasLayer((context) => this.#drawMarkers(context));
   #markers = [];
-  #visibleMarkers = [];
   #selectedName = null;
+  #featureName = null; // Of the overlay under the pointer.
   #isFitting = true; // The view follows the matching radios until the user moves it.
-  #isDrawScheduled = false;
-  #pointers = new Map();
-  #dragDistancePx = 0;
+  #isMovingView = false; // The page is the cause of the present `movestart` event.
 
   constructor(selectRadio) {
-    const canvas = this.#canvas;
-    new ResizeObserver(() => this.#scheduleDraw()).observe(canvas);
-    canvas.addEventListener("pointerdown", (event) => {
-      canvas.setPointerCapture(event.pointerId);
-      this.#pointers.set(event.pointerId, { x: event.offsetX, y: event.offsetY });
-      this.#dragDistancePx = 0;
+    const map = this.#map;
+    map.addLayer(this.#layer).addControl(L.control.scale({ position: "bottomright" }));
+    loadBaseMap(map, (name) => (this.#featureName = name));
+    new ResizeObserver(() => this.#updateView()).observe(map.getContainer());
+    map.on("movestart", () => {
+      if (this.#isMovingView) return;
+      this.#isFitting = false;
+      this.#renderTooltip(null);
     });
-    canvas.addEventListener("pointermove", (event) => this.#handlePointerMove(event));
-    canvas.addEventListener("lostpointercapture", (event) =>
-      this.#pointers.delete(event.pointerId),
-    );
-    canvas.addEventListener("pointerleave", () => this.#renderTooltip(null));
-    canvas.addEventListener("click", ({ offsetX, offsetY }) => {
-      if (this.#dragDistancePx > CLICK_TOLERANCE_PX) return;
-      selectRadio(this.#findMarker(offsetX, offsetY)?.radio.name ?? null);
+    map.on("mousemove", ({ containerPoint }) => this.#renderTooltip(containerPoint));
+    map.on("mouseout", () => this.#renderTooltip(null));
+    map.on("click", ({ containerPoint }) => {
+      const marker = this.#findMarker(containerPoint);
+      this.#renderTooltip(marker ? null : containerPoint); // A touch screen has no hover.
+      selectRadio(marker?.radio.name ?? null);
     });
-    canvas.addEventListener("dblclick", ({ offsetX, offsetY }) =>
-      this.#zoomBy(2, offsetX, offsetY),
-    );
-    canvas.addEventListener("wheel", (event) => {
-      event.preventDefault();
-      this.#zoomBy(Math.exp(-event.deltaY / 350), event.offsetX, event.offsetY);
-    });
-    canvas.addEventListener("keydown", (event) => {
-      if (event.key in PAN_KEYS) this.#panBy(...PAN_KEYS[event.key]);
-      else if (event.key in ZOOM_KEYS) this.#zoomBy(ZOOM_KEYS[event.key]);
-      else return;
-      event.preventDefault();
-    });
-    getElement("zoom-in").addEventListener("click", () => this.#zoomBy(ZOOM_FACTOR));
-    getElement("zoom-out").addEventListener("click", () => this.#zoomBy(1 / ZOOM_FACTOR));
+    getElement("zoom-in").addEventListener("click", () => map.zoomIn());
+    getElement("zoom-out").addEventListener("click", () => map.zoomOut());
     getElement("zoom-fit").addEventListener("click", () => this.fitMatches());
-    getElement("colour-field").addEventListener("change", () => this.#scheduleDraw());
+    getElement("colour-field").addEventListener("change", () => this.#layer.scheduleDraw());
     for (const { colour, label } of AGE_CLASSES) {
       const swatch = createElement("i");
       swatch.style.background = colour;
@@ -98,56 +99,52 @@ export class RadioMap {
         isMatch: getPriority(radio) > PRIORITIES.dimmed,
       }))
       .sort((a, b) => a.priority - b.priority);
-    this.#scheduleDraw();
+    this.#updateView();
   }
 
   fitMatches() {
     this.#isFitting = true;
-    this.#scheduleDraw();
+    this.#updateView();
   }
 
   showRadio(radio) {
     if (radio.latitude === null) return;
-    this.#viewport.centreOn(radio);
-    this.#zoomBy(Math.max(1, this.#viewport.metresPerPixel / SELECTION_METRES_PER_PIXEL));
-  }
-
-  #panBy(deltaX, deltaY) {
-    this.#viewport.panBy(deltaX, deltaY);
-    this.#handleManualMove();
-  }
-
-  #zoomBy(factor, x, y) {
-    this.#viewport.zoomBy(factor, x, y);
-    this.#handleManualMove();
-  }
-
-  #handleManualMove() {
     this.#isFitting = false;
-    this.#renderTooltip(null);
-    this.#scheduleDraw();
+    this.#updateView();
+    const zoom = Math.max(this.#map.getZoom(), SELECTION_ZOOM);
+    this.#map.setView([radio.latitude, radio.longitude], zoom, { animate: false });
   }
 
-  #handlePointerMove({ pointerId, offsetX: x, offsetY: y }) {
-    const previous = this.#pointers.get(pointerId);
-    if (!previous) {
-      this.#renderTooltip(this.#findMarker(x, y));
-      return;
+  #updateView() {
+    const map = this.#map;
+    if (!map.getContainer().clientHeight) return; // Another panel is shown.
+    this.#isMovingView = true;
+    map.invalidateSize({ animate: false });
+    const radios = this.#markers.filter(({ isMatch }) => isMatch).map(({ radio }) => radio);
+    if (this.#isFitting && radios.length) {
+      const positions = radios.map((radio) => locateRadio(radio, radios[0].longitude));
+      map.fitBounds(positions, FIT_OPTIONS);
     }
-    const other = [...this.#pointers.values()].find((pointer) => pointer !== previous);
-    this.#pointers.set(pointerId, { x, y });
-    this.#dragDistancePx += Math.hypot(x - previous.x, y - previous.y);
-    if (other) {
-      const getDistance = (point) => Math.max(1, Math.hypot(point.x - other.x, point.y - other.y));
-      this.#zoomBy(getDistance({ x, y }) / getDistance(previous), other.x, other.y);
-    } else {
-      this.#panBy(x - previous.x, y - previous.y);
-    }
+    this.#isMovingView = false;
+    this.#layer.scheduleDraw();
   }
 
-  #findMarker(x, y) {
+  /** Return the visible markers with their present `x` and `y`. */
+  #projectMarkers() {
+    const map = this.#map;
+    const [origin, size] = [map.getCenter().lng, map.getSize()];
+    for (const marker of this.#markers) {
+      const { x, y } = map.latLngToContainerPoint(locateRadio(marker.radio, origin));
+      Object.assign(marker, { x, y });
+    }
+    return this.#markers.filter(
+      ({ x, y }) => x > -20 && x < size.x + 20 && y > -20 && y < size.y + 20,
+    );
+  }
+
+  #findMarker({ x, y }) {
     let [nearest, nearestDistancePx] = [null, HIT_RADIUS_PX];
-    for (const marker of this.#visibleMarkers) {
+    for (const marker of this.#projectMarkers()) {
       const distancePx = Math.hypot(marker.x - x, marker.y - y);
       if (marker.isMatch && distancePx <= nearestDistancePx)
         [nearest, nearestDistancePx] = [marker, distancePx];
@@ -155,56 +152,31 @@ export class RadioMap {
     return nearest;
   }
 
-  #renderTooltip(marker) {
-    const tooltip = getElement("tooltip");
-    tooltip.hidden = !marker;
-    this.#canvas.style.cursor = marker ? "pointer" : "";
-    if (!marker) return;
-    const { radio } = marker;
-    const ages = `Fix ${formatFixAge(radio)} · heard ${formatHeardAge(radio)}`;
-    tooltip.textContent = `${radio.label}\n${ages}`;
-    Object.assign(tooltip.style, { left: `${marker.x}px`, top: `${marker.y}px` });
+  /** Describe the radio at `point`, or else the overlay's feature. Null hides the tooltip. */
+  #renderTooltip(point) {
+    const marker = point && this.#findMarker(point);
+    const radio = marker?.radio;
+    const text = radio
+      ? `${radio.label}\nFix ${formatFixAge(radio)} · heard ${formatHeardAge(radio)}`
+      : point && this.#featureName;
+    renderText("tooltip", text);
+    this.#map.getContainer().style.cursor = marker ? "pointer" : "";
+    if (!text) return;
+    const { x, y } = marker ?? point;
+    Object.assign(getElement("tooltip").style, { left: `${x}px`, top: `${y}px` });
   }
 
-  #scheduleDraw() {
-    if (this.#isDrawScheduled) return;
-    this.#isDrawScheduled = true;
-    requestAnimationFrame(() => {
-      this.#isDrawScheduled = false;
-      this.#drawMap();
-    });
-  }
-
-  #drawMap() {
-    const [canvas, viewport] = [this.#canvas, this.#viewport];
-    const [width, height] = [canvas.clientWidth, canvas.clientHeight];
-    if (!width || !height) return; // Another panel is shown.
-    Object.assign(viewport, { width, height });
-    if (this.#isFitting) {
-      viewport.fitPositions(
-        this.#markers.filter(({ isMatch }) => isMatch).map(({ radio }) => radio),
-      );
-    }
-    for (const marker of this.#markers)
-      Object.assign(marker, viewport.projectPosition(marker.radio));
-    this.#visibleMarkers = this.#markers.filter(
-      ({ x, y }) => x > -20 && x < width + 20 && y > -20 && y < height + 20,
-    );
-
-    // Assigning the size clears the canvas and resets its transform.
-    canvas.width = Math.round(width * devicePixelRatio);
-    canvas.height = Math.round(height * devicePixelRatio);
-    const context = canvas.getContext("2d");
-    context.scale(devicePixelRatio, devicePixelRatio);
+  #drawMarkers(context) {
+    const map = this.#map;
+    const markers = this.#projectMarkers();
     const style = {
       colourField: getElement("colour-field").value,
       selectedName: this.#selectedName,
-      metresPerPixel: viewport.metresPerPixel,
-      width,
+      zoom: map.getZoom(),
+      width: map.getSize().x,
     };
-    drawGraticule(context, viewport);
-    drawMarkers(context, this.#visibleMarkers, style);
-    drawLabels(context, this.#visibleMarkers, style);
-    drawScaleBar(context, viewport);
+    drawGraticule(context, map);
+    drawMarkers(context, markers, style);
+    drawLabels(context, markers, style);
   }
 }

@@ -6,6 +6,7 @@ import { renderConversations, renderUnreadTotal } from "./conversation-list.js";
 import { createEntryFilter, getConversationId, isUnfinished } from "./conversations.js";
 import { addButtonListener, getElement, renderList, renderText } from "./dom.js";
 import { createMessageRow } from "./message-row.js";
+import { createLabelLookup } from "./radios.js";
 import { ReadMarks } from "./read-marks.js";
 import { createMatcher } from "./search.js";
 import { StoredValue } from "./stored-value.js";
@@ -23,6 +24,7 @@ export class MessagePanel {
   #rowCount = PAGE_SIZE;
   #isFollowingEnd = true;
   #radios = [];
+  #getLabel = createLabelLookup([]);
   #mirrorId = "";
   #nextIndex = 0;
   #isComplete = false; // Whether the gateway has all the node's messages.
@@ -119,9 +121,11 @@ export class MessagePanel {
   }
 
   renderRadios(radios) {
-    const hasNewRadios = radios.length !== this.#radios.length; // Channels never change.
+    // Channels never change.
+    const hasNewLabels = radios.some(({ label }, index) => label !== this.#radios[index]?.label);
     this.#radios = radios;
-    if (!hasNewRadios && this.#renderedDate === new Date().toDateString()) return;
+    if (!hasNewLabels && this.#renderedDate === new Date().toDateString()) return;
+    this.#getLabel = createLabelLookup(radios);
     this.#composer.renderRecipients(radios);
     this.#renderMessages();
   }
@@ -230,7 +234,8 @@ export class MessagePanel {
     const query = getElement("message-search").value;
     if (!query) return createEntryFilter(this.#conversationId.value, this.#radios);
     const isMatch = createMatcher(query);
-    return ({ sender, recipient, text }) => isMatch([sender, recipient, text]);
+    return ({ sender, recipient, text }) =>
+      isMatch([this.#getLabel(sender), this.#getLabel(recipient), text]);
   }
 
   #listEntries() {
@@ -247,9 +252,13 @@ export class MessagePanel {
     this.#listedEntries = entries.filter(this.#createListFilter());
     const listedUnreadEntries = new Set(this.#readMarks.filterUnread(this.#listedEntries));
     const today = (this.#renderedDate = new Date().toDateString());
-    const models = this.#listedEntries
-      .slice(-this.#rowCount)
-      .map((entry) => ({ ...entry, today, isUnread: listedUnreadEntries.has(entry) }));
+    const models = this.#listedEntries.slice(-this.#rowCount).map((entry) => ({
+      ...entry,
+      today,
+      isUnread: listedUnreadEntries.has(entry),
+      senderLabel: this.#getLabel(entry.sender),
+      recipientLabel: this.#getLabel(entry.recipient),
+    }));
     renderList(this.#list, models, createMessageRow);
     renderText("mark-read", listedUnreadEntries.size && `Mark ${listedUnreadEntries.size} read`);
     getElement("show-earlier").hidden = this.#listedEntries.length <= this.#rowCount;

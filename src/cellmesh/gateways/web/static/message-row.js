@@ -42,9 +42,9 @@ export function createMessageRow(entry) {
     createElement(
       "button",
       { name: "sender", title: "Show on the map" },
-      isOutgoing(entry) ? "You" : entry.sender,
+      isOutgoing(entry) ? "You" : entry.senderLabel,
     ),
-    createElement("span", {}, `to ${isToLocalRadio ? "you" : entry.recipient}`),
+    createElement("span", {}, `to ${isToLocalRadio ? "you" : entry.recipientLabel}`),
     createElement(
       "time",
       { title: isOutgoing(entry) ? "" : arrival },

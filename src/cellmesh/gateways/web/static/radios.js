@@ -62,6 +62,12 @@ export function deriveRadios(snapshot, overdueThresholdS) {
   });
 }
 
+/** Return a function from the name of a radio or a channel to its label. */
+export function createLabelLookup(radios) {
+  const labels = new Map(radios.map(({ name, label }) => [name, label]));
+  return (name) => labels.get(name) ?? name;
+}
+
 export function filterRadios(radios, query) {
   const isMatch = createMatcher(query);
   return radios.filter((radio) => {

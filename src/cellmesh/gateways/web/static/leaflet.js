@@ -1,0 +1,3 @@
+import "./trusted-types.js";
+
+export * from "/leaflet/leaflet-src.esm.js";
