@@ -82,7 +82,7 @@ def test_silent_radios_precede_those_that_have_shut_down(browser, tmp_path):
 
 
 READ_MARKER_COLOUR_SCRIPT = """() => {
-    const canvas = document.getElementById("map");
+    const canvas = document.querySelector(".marker-canvas");
     const pixel = canvas.getContext("2d").getImageData(canvas.width / 2, canvas.height / 2, 1, 1);
     return [...pixel.data].slice(0, 3);
 }"""
