@@ -10,12 +10,12 @@ from cellmesh.protocol.core.clock import MeshClock
 from cellmesh.protocol.core.directory import BodyCodec, Directory
 from cellmesh.protocol.core.recipients import get_name_code, is_direct
 from cellmesh.protocol.core.records import (
-    CHAIN_ID_BITS,
     MAX_LINK_COUNT,
     SECOND_MS,
     Link,
     Message,
     Receipt,
+    get_chain_id,
 )
 from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.effects import MessageAcknowledged, MessageExpired, ReceiptReceived
@@ -62,7 +62,7 @@ class Outbox:
         self._sent: dict[Link, SentMessage] = {
             sent.link: sent for _, sent in context.load_records(SENT_KEY_PREFIX, SentMessage)
         }
-        new_chain = Chain(context.rng.getrandbits(CHAIN_ID_BITS))
+        new_chain = Chain(get_chain_id(context.session_id))
         self._chain: Chain = context.load_record(CHAIN_KEY, new_chain, Chain)
         # By recipient: the number of this boot's last message to it, since the last other link.
         self._last_numbers: dict[int, int] = {}
@@ -77,7 +77,16 @@ class Outbox:
         """Return the messages that no other node is known to hold, oldest first."""
         return [each for each in self._iterate_sent(WriteState.PENDING) if each.body is not None]
 
-    def send_message(self, name: str, text: str, may_be_unknown: bool, now_us: int) -> Message:
+    def send_message(
+        self,
+        name: str,
+        text: str,
+        may_be_unknown: bool,
+        now_us: int,
+        is_urgent: bool,
+        needs_confirmation: bool,
+        position: tuple[int, int] | None,
+    ) -> Message:
         """If `may_be_unknown`, a message to an unknown name waits for that walk-in's key."""
         context, chain = self._context, self._chain
         recipient, public_key = self._resolve_recipient(name, may_be_unknown)
@@ -93,6 +102,9 @@ class Outbox:
             0,
             (),
             body,
+            is_urgent,
+            needs_confirmation,
+            position,
         )
         for oldest in self._store.list_excess_messages(message):
             if self.get_state(oldest.link) is WriteState.PENDING and oldest.body is not None:

@@ -19,7 +19,7 @@ from functools import reduce
 from itertools import pairwise
 from typing import NamedTuple
 
-from cellmesh.protocol.access.slots import SlotGrid
+from cellmesh.protocol.access.slots import SPREAD_ROUNDS, SlotGrid
 from cellmesh.protocol.context import NEVER_US, NodeContext
 from cellmesh.protocol.core.gaps import IDENTITY_NUMBERS, MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
@@ -37,7 +37,7 @@ from cellmesh.protocol.sync.index import (
     split_range,
 )
 from cellmesh.protocol.sync.offers import Offers
-from cellmesh.protocol.sync.summaries import PUSH_ROUNDS, Summarizer, find_settled_bound
+from cellmesh.protocol.sync.summaries import Summarizer, find_settled_bound
 from cellmesh.protocol.values import RING_SIZE
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
@@ -133,8 +133,7 @@ class Repair:
         if self.is_relay:
             self.summarizer.note_heard_summary(item, reception.exposure, now_us)
         range_count = len(item.bounds) - 1
-        for index in range(len(item.hashes) // range_count):
-            topic = item.topic + index
+        for index, topic in enumerate(item.topics):
             # A relay finds all its differences in the topic of all records.
             if (
                 topic in ((ALL_TOPIC, *ROW_TOPICS) if self.is_relay else (CELLS_TOPIC, *ROW_TOPICS))
@@ -142,7 +141,7 @@ class Repair:
             ):
                 hashes = item.hashes[index : index + range_count]
                 self._compare_hashes(
-                    Summary(topic, item.bounds, hashes), reception.origin.salt, now_us
+                    Summary((topic,), item.bounds, hashes), reception.origin.salt, now_us
                 )
 
     def receive_filter(self, item: Filter, reception: Reception, now_us: int) -> None:
@@ -249,11 +248,11 @@ class Repair:
         self._add_filter(body, Filter(ALL_TOPIC, start, end, 0, 0), entries, reserved_bits)
 
     def _compare_hashes(self, item: Summary, salt: int, now_us: int) -> None:
-        if self._is_premature(item.topic, now_us):
+        if self._is_premature(topic := item.topics[0], now_us):
             return
         differences = []
         for (end, start), value in zip(pairwise(item.bounds), item.hashes, strict=True):
-            entries = self.index.list_entries(item.topic, start, end)
+            entries = self.index.list_entries(topic, start, end)
             if compute_range_hash(digest := compute_digest(entries), salt) == value:
                 continue
             # The uplink already sends this node's own records.
@@ -263,7 +262,7 @@ class Repair:
             if not pending or compute_range_hash(digest ^ compute_digest(pending), salt) != value:
                 differences.append(Difference(start, end, digest))
         if differences or not self.is_relay:  # A relay may still differ from a third one.
-            self._set_differences(item.topic, item.bounds[-1], item.bounds[0], differences, now_us)
+            self._set_differences(topic, item.bounds[-1], item.bounds[0], differences, now_us)
 
     def _is_premature(self, topic: int, now_us: int) -> bool:
         """Return whether differences in `topic` would recur, or would only be apparent.
@@ -271,7 +270,7 @@ class Repair:
         Changing rows never match. Most owners seem silent to a node that has just returned.
         """
         if topic == ROWS_TOPIC:
-            return now_us < self._state.presence.row_written_us + PUSH_ROUNDS * self._grid.round_us
+            return now_us < self._state.presence.row_written_us + self._grid.spread_us
         return topic == LAST_ROWS_TOPIC and now_us < self.returned_us + self._grid.catch_up_us
 
     def _is_silent(self, address: int, now_us: int) -> bool:
@@ -295,7 +294,7 @@ class Repair:
             if self._requests_due_us.pop(sender, None):
                 self.has_progress = True
             return
-        due_us = now_us + round_us + self._draw_delay_us(message.recipient) // PUSH_ROUNDS
+        due_us = now_us + round_us + self._draw_delay_us(message.recipient) // SPREAD_ROUNDS
         if (planned := self._requests_due_us.get(sender)) is not None:
             due_us = (
                 max(min(planned[0], due_us + round_us), now_us)
@@ -378,7 +377,7 @@ class Repair:
             del differences[:count]
             self._awaited_topics.add(topic)
         if repeats and not differences:
-            self._topics_due_us[topic] = now_us + PUSH_ROUNDS * self._grid.round_us
+            self._topics_due_us[topic] = now_us + self._grid.spread_us
         differences[:] = sorted(differences + repeats, reverse=True)
         if not differences:
             del self._differences[topic], self._topics_due_us[topic]

@@ -6,12 +6,13 @@ one in each cycle and one for each answered request, so a failing channel carrie
 
 from cellmesh.protocol.access.backbone import SILENT_PARENT_LAPS, Backbone
 from cellmesh.protocol.access.congestion import RequestAdmission
-from cellmesh.protocol.access.slots import REPORT_COUNT, SlotGrid, SlotKind
+from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import END, Receipt, Record
 from cellmesh.protocol.core.rows import Form, Row
+from cellmesh.protocol.sync.confirmations import ConfirmationExchange
 from cellmesh.protocol.sync.framing import Framer, OutgoingFrame
 from cellmesh.protocol.sync.relay import create_update
 from cellmesh.protocol.sync.repair import Repair
@@ -67,6 +68,7 @@ class Uplink:
         self._repair = repair
         self.window = window
         self.reporter = Reporter(context, grid, state)
+        self.confirmations = ConfirmationExchange(context, grid, state)
         self.voucher = Voucher(context, state.clock, state.presence)
         self.admission = RequestAdmission(context.rng)
         self._token_period_us = max(grid.cycle_us, grid.lap_us)
@@ -125,7 +127,7 @@ class Uplink:
             )
         if not is_due:
             return None
-        skip_count = self._context.rng.randrange(SPREAD_ROUNDS * REPORT_COUNT)
+        skip_count = self._context.rng.randrange(SPREAD_ROUNDS * self._grid.report_count)
         return self._grid.find_slot(SlotKind.REPORT, first_slot, skip_count)
 
     def note_report(self, sender: int, slot: int, has_request: bool) -> None:
@@ -278,6 +280,8 @@ class Uplink:
             self.window.add_reservation(body, now_us)
         if needs_route:
             self._needs_window |= not self._add_route(body, now_us)
+        if not is_extra:
+            self.confirmations.fill_report(body, now_us)
         # A report has room for one item, so mail gets a token before the retry of a row does.
         receipts = [each for each in state.unacknowledged.values() if isinstance(each, Receipt)]
         has_mail_requests = self._has_mail_requests(now_us)

@@ -8,6 +8,7 @@ from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.records import Record
 from cellmesh.protocol.core.rows import TICK_US, Row
 from cellmesh.protocol.provisioning import ADDRESS_BITS
+from cellmesh.protocol.values import MessageId
 
 FINGERPRINT_BITS = 32  # Of a record's fingerprint, in an acknowledgement and in a fragment.
 PREDECESSOR_COUNT = 3  # Of the addresses before a report's sender. Their fixes fill its slot.
@@ -45,6 +46,14 @@ class Acknowledgement(NamedTuple):
     predecessor_count: int  # The next lower numbers of a message's session that it also has.
 
 
+class Confirmations(NamedTuple):
+    """The addresses in `mask` have the message. In a request, the sender does not know that."""
+
+    message_id: MessageId
+    mask: int
+    is_request: bool = False
+
+
 class Reservation(NamedTuple):
     """In a turn, it grants the next window to `address`. Elsewhere, its sender requests a grant."""
 
@@ -59,10 +68,10 @@ class Congestion:
 class Summary(NamedTuple):
     """A salted hash of the sender's records in each of some adjacent ranges of a topic's keys.
 
-    If there are more hashes than ranges, the others are those of the following topics.
+    With one range, it can have a hash for each of several recipients' topics.
     """
 
-    topic: int
+    topics: tuple[int, ...]  # Ascending.
     bounds: tuple[int, ...]  # Descending. A range includes its lower bound.
     hashes: tuple[int, ...]
 
@@ -127,6 +136,7 @@ class TurnUsage(NamedTuple):
 Item = (
     Update
     | Acknowledgement
+    | Confirmations
     | Reservation
     | Congestion
     | Summary
