@@ -31,14 +31,14 @@ from tests.support.stub_node import StubNode, create_view
 
 # Each script returns durations in milliseconds. A frame's duration includes painting.
 ZOOM_SCRIPT = """async () => {
-    const canvas = document.getElementById("map");
-    const { left, top, width, height } = canvas.getBoundingClientRect();
+    const map = document.getElementById("map");
+    const { left, top, width, height } = map.getBoundingClientRect();
     const centre = { clientX: left + width / 2, clientY: top + height / 2 };
     const durations = [];
     let previous = await new Promise(requestAnimationFrame);
     for (let index = 0; index < 360; index++) {
         const deltaY = index % 120 < 60 ? -15 : 15;
-        canvas.dispatchEvent(new WheelEvent("wheel", { deltaY, ...centre }));
+        map.dispatchEvent(new WheelEvent("wheel", { deltaY, ...centre }));
         const now = await new Promise(requestAnimationFrame);
         durations.push(now - previous);
         previous = now;

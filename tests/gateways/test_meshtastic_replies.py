@@ -56,8 +56,3 @@ def test_reaction_to_an_unknown_text_is_refused_but_a_reply_is_sent(client, stub
     assert client.read_routing()[2] == Error.BAD_REQUEST
     send_data(client, "on my way", reply_id=5)
     expect_sent_texts(stub_node, ["[reply] on my way"])
-
-
-def test_alert_is_sent_with_a_label(client, stub_node):
-    send_data(client, "Mayday at the bridge", PortNum.ALERT_APP)
-    expect_sent_texts(stub_node, ["[alert] Mayday at the bridge"])

@@ -18,7 +18,7 @@ def test_labels_fit_beside_the_longest_text(is_earlier, delay_s, expected):
     translator = Translator(0, ())
     translator.set_info(SimpleNamespace(channels=(), migrated_inbox=None))
     message = InboxMessage(1, 5, "id", "ana", 1, "base", TEXT, None, delay_s, False, True)
-    packet = decode_message("FromRadio", translator.encode_inbox_item(message, is_earlier)).packet
+    packet = decode_message("FromRadio", *translator.encode_inbox_item(message, is_earlier)).packet
     assert len(packet.decoded.payload) <= MAX_TEXT_SIZE_BYTES
     labels, _, text = packet.decoded.payload.decode().rpartition("] ")
     assert (text, labels.startswith("[earlier]")) == (TEXT, is_earlier)

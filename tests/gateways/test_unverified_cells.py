@@ -79,9 +79,9 @@ def test_log_omits_cells_that_precede_the_logged_ones_in_their_session():
 
 def test_lower_version_of_another_session_is_listed_beside_the_logged_one(browser, stub_node):
     views = ALIVE_VIEW, create_gone_view(Version(1, 3, 1))
-    (feature,) = msgspec.json.decode(encode_geojson([merge_views(*views)]))["features"]
+    (feature,) = msgspec.json.decode(encode_geojson([merge_views(*views)], {}))["features"]
     assert feature["properties"]["unverified"] == DESCRIPTION
-    assert f"probably older: {DESCRIPTION}" in encode_gpx([merge_views(*views)]).decode()
+    assert f"probably older: {DESCRIPTION}" in encode_gpx([merge_views(*views)], {}).decode()
     stub_node.set_view(views[0])
     with open_node_page(browser, stub_node.data_directory, "base") as page:
         stub_node.set_view(views[1])
@@ -93,7 +93,7 @@ def test_lower_version_of_another_session_is_listed_beside_the_logged_one(browse
 def test_gpx_lists_the_status_of_a_radio_without_a_waypoint():
     cells = LateCells(status=Cell("MAYDAY", Version(9, 9, 1), None))
     view = msgspec.structs.replace(create_gone_view(Version(9, 9, 1)), last_known=cells)
-    document = encode_gpx([merge_views(view)]).decode()
+    document = encode_gpx([merge_views(view)], {}).decode()
     assert "<wpt" not in document
     assert 'ana (gone; fell silent; status "MAYDAY")' in document
 

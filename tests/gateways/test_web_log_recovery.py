@@ -23,9 +23,9 @@ def test_exports_mark_minimum_ages(tmp_path, monkeypatch, has_rebooted):
     if has_rebooted:
         simulate_reboot(monkeypatch, tmp_path)
     radios = list(SightingLog(tmp_path / "page.sqlite").sightings.values())
-    [waypoint] = gpxpy.parse(encode_gpx(radios)).waypoints
+    [waypoint] = gpxpy.parse(encode_gpx(radios, {})).waypoints
     assert waypoint.description.count("or earlier") == 2 * has_rebooted
-    properties = json.loads(encode_geojson(radios))["features"][0]["properties"]
+    properties = json.loads(encode_geojson(radios, {}))["features"][0]["properties"]
     assert properties["is_fix_age_minimum"] == properties["is_heard_age_minimum"] == has_rebooted
 
 

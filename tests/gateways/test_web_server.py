@@ -259,7 +259,7 @@ def test_log_keeps_a_late_status_when_the_node_dies(gateway, stub_node):
     )
     stub_node.handle_list_request = publish_and_stop  # That poll gets no response.
     wait_until(lambda: get_json(gateway, "/api/radios")["connection_error"])
-    (path,) = (stub_node.data_directory / "gateways").glob("*.sqlite")
+    (path,) = (stub_node.data_directory / "gateways").glob("page-*.sqlite")
     assert SightingLog(path).sightings[1].status == "need help"
 
 
@@ -283,7 +283,7 @@ def test_log_keeps_only_newer_streamed_cells_when_the_node_dies(gateway, stub_no
 
     stub_node.handle_list_request = publish_and_stop  # That poll gets no response.
     wait_until(lambda: get_json(gateway, "/api/radios")["connection_error"])
-    (path,) = (stub_node.data_directory / "gateways").iterdir()
+    (path,) = (stub_node.data_directory / "gateways").glob("page-*.sqlite")
     stored = SightingLog(path).sightings
     assert stored[1].latitude == 39.5
     assert stored[1].fix_at <= time.time() - 20
@@ -292,7 +292,7 @@ def test_log_keeps_only_newer_streamed_cells_when_the_node_dies(gateway, stub_no
 
 def test_streamed_cell_is_stored_before_the_next_poll(gateway, stub_node):
     def read_log_and_publish():
-        (path,) = (stub_node.data_directory / "gateways").glob("*.sqlite")
+        (path,) = (stub_node.data_directory / "gateways").glob("page-*.sqlite")
         latitudes.append(SightingLog(path).sightings[1].latitude)
         stub_node.publish_change("nodes", create_view(1, "ana", position=(39.5, -121), sequence=2))
 

@@ -1,6 +1,7 @@
 """A node API server whose state a test sets directly, for cases that a mesh needs minutes for."""
 
 import contextlib
+import math
 import socket
 import socketserver
 import threading
@@ -13,6 +14,8 @@ from cellmesh.client.directory import FORMAT_VERSION, DataDirectory, Manifest
 from cellmesh.client.model import (
     API_VERSION,
     Cell,
+    Confirmation,
+    Emergency,
     InboxGap,
     InboxMessage,
     NodeInfo,
@@ -40,8 +43,13 @@ def create_view(address, name, *, position=(39.4, -121.0), fix_age_s=20, sequenc
     )
 
 
+def add_emergency(view, sequence, text, active=True):
+    cell = Cell(Emergency(active, text), Version(1, 7, sequence), 30)
+    return msgspec.structs.replace(view, emergency=cell)
+
+
 def remove_cells(view, state, last_heard_s):
-    cells = dict.fromkeys(("display_name", "position", "telemetry", "status"))
+    cells = dict.fromkeys(("display_name", "position", "telemetry", "status", "emergency"))
     return msgspec.structs.replace(view, state=state, last_heard_s=last_heard_s, **cells)
 
 
@@ -63,6 +71,7 @@ class StubNode:
         self.boot_ids = ()
         self.inbox = []
         self.sent_messages = []
+        self.max_urgent_count = math.inf
         self.handle_list_request = lambda: None  # Runs before the response is sent.
         self._lock = threading.RLock()
         self._connections = []
@@ -191,9 +200,22 @@ class StubNode:
             case requests.GetSentMessage(message_id=message_id):
                 return find_record(m for m in self.sent_messages if m.message_id == message_id)
             case requests.SendMessage(recipient=recipient, text=text, idempotency_key=key):
+                if (
+                    request.urgent
+                    and sum(m.urgent for m in self.sent_messages) >= self.max_urgent_count
+                ):
+                    raise InputError("too many urgent messages")
                 message_id = str(len(self.sent_messages))
+                names = tuple(view.name for view in self.views[1:] if recipient in view.channels)
                 message = SentMessage(
-                    message_id, time.time(), recipient, text, "pending", idempotency_key=key
+                    message_id,
+                    time.time(),
+                    recipient,
+                    text,
+                    "pending",
+                    idempotency_key=key,
+                    urgent=request.urgent,
+                    confirmation=Confirmation(0, len(names), names) if request.confirm else None,
                 )
                 self.sent_messages.append(message)
                 self.publish_change("writes", message)

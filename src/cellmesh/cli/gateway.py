@@ -2,17 +2,21 @@
 
 import contextlib
 import logging
+import math
 import signal
+from datetime import datetime
 from pathlib import Path
 
 import click
 
 from cellmesh.cli.live_options import data_directory_option, node_option
+from cellmesh.errors import InputError
 from cellmesh.gateways.follower import locate_node
 from cellmesh.live.log_handler import NonBlockingHandler
 
 PORT_RANGE = click.IntRange(0, 65535)
 INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+TIME = click.DateTime(["%Y-%m-%d", "%Y-%m-%d %H:%M", "%Y-%m-%dT%H:%M:%S", "%Y-%m-%dT%H:%M:%S%z"])
 PORT_HELP = "0 selects a free port."
 
 
@@ -105,3 +109,38 @@ def serve_web(
 
     with contextlib.suppress(KeyboardInterrupt, asyncio.CancelledError):
         asyncio.run(serve_until_terminated())
+
+
+@gateway_command.command("export")
+@data_directory_option
+@node_option
+@click.argument("output_directory", type=click.Path(file_okay=False, path_type=Path))
+@click.option("--since", type=TIME, help="Omit what was seen before this time.")
+@click.option("--until", type=TIME, help="Omit what was seen after this time.")
+def export_log(
+    data_directory: Path,
+    node_name: str,
+    output_directory: Path,
+    since: datetime | None,
+    until: datetime | None,
+) -> None:
+    """Write the messages, events and tracks that `gateway web` has logged.
+
+    The mesh may be running or stopped. A time without an offset is local.
+    """
+    from cellmesh.gateways.web.incident.export import LogRange, write_exports
+    from cellmesh.gateways.web.incident.store import open_incident_store
+
+    locator = locate_node(data_directory, node_name)
+    store = open_incident_store(locator)
+    if not store.path.exists():
+        raise InputError(
+            f"node {locator.node_name!r} has no incident log; `cellmesh gateway web` records one"
+        )
+    start_time = since.timestamp() if since else -math.inf
+    end_time = until.timestamp() if until else math.inf
+    if start_time > end_time:
+        raise InputError(f"--since {since} is after --until {until}")
+    log = LogRange(store, locator.node_names, start_time, end_time)
+    for path in write_exports(log, output_directory):
+        click.echo(f"Wrote {path}")

@@ -112,6 +112,8 @@ class NodeInfo(Struct, frozen=True):
     migrated_inbox: tuple[str, int] | None = None  # `inbox_id` and last cursor under dd29bf4.
     boot_ids: tuple[str, ...] = ()  # Of this disk's last 64 boots, oldest first.
     recovered_cells: tuple[CellName, ...] = ()  # At this boot, from after a restored database.
+    received_airtime_s: float = 0  # Of the frames that it has decoded since its boot.
+    transmitted_airtime_s: float = 0
 
 
 class CellWrite(Struct, frozen=True, tag="cell_write"):

@@ -68,3 +68,9 @@ def describe_delay(message: InboxMessage) -> str | None:
         hours, minutes = divmod(math.ceil(message.delay_s / 60), 60)
         warnings.append(f"delayed {hours} h {minutes} min" if hours else f"delayed {minutes} min")
     return ", ".join(warnings) or None
+
+
+def format_timestamp(timestamp: float | None) -> str | None:
+    if timestamp is None:
+        return None
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(timestamp))

@@ -200,6 +200,8 @@ class NodeApi:
             migrated_inbox=self._store.settings.migrated_inbox,
             boot_ids=self._store.settings.boot_ids,
             recovered_cells=self._store.get_recovered_cells(),
+            received_airtime_s=self._driver.received_airtime_us / 1e6,
+            transmitted_airtime_s=self._driver.transmitted_airtime_us / 1e6,
         )
 
     def _resolve_recipient(self, recipient: str) -> str:

@@ -30,6 +30,8 @@ class NodeDriver:
         self.host = create_host(self)
         self.clock = clock
         self.frame_lateness_counts: Counter[int] = Counter()
+        self.received_airtime_us = self.transmitted_airtime_us = 0
+        self._airtimes_us = self.host.provisioning.network.radio.airtime_us
         self._link = link
         self._address = self.host.provisioning.member.address
         self._stall_limit_us = max(STALL_LIMIT_US, clock.to_mesh_duration_us(STALL_LIMIT_S))
@@ -56,6 +58,7 @@ class NodeDriver:
     def receive_frame(self, frame: FrameReceived) -> None:
         lateness_ms = 1000 * self.clock.to_real_duration_s(self.clock.read_us() - frame.time_us)
         self.frame_lateness_counts[min(math.ceil(lateness_ms), MAX_COUNTED_LATENESS_MS)] += 1
+        self.received_airtime_us += self._airtimes_us[len(frame.payload)]
         if not self.is_stale(frame.time_us):
             self._advance(frame.time_us)
             self.host.receive_frame(frame.time_us, 0, frame.payload, frame.rssi_dbm)
@@ -73,6 +76,7 @@ class NodeDriver:
         self.update_timer()
 
     def transmit(self, time_us: int, transmission: Transmission) -> None:
+        self.transmitted_airtime_us += self._airtimes_us[len(transmission.payload)]
         self._link.send_droppable_message(
             Transmit(self._address, time_us, transmission.payload, transmission.tx_power_dbm)
         )

@@ -64,7 +64,13 @@ def _send_text(node: NodeClient, packet: Any) -> SentMessage:
             f"the reaction has reply_id={packet.decoded.reply_id}, which is no message that this "
             "node has; send the answer as a text",
         )
-    return node.send_message(_get_recipient(node, packet), text, create_idempotency_key(packet.id))
+    recipient, key = _get_recipient(node, packet), create_idempotency_key(packet.id)
+    if packet.decoded.portnum == PortNumber.ALERT_APP:
+        # The official client awaits no answer to an alert, so one over the rate limit would be
+        # lost unnoticed. It goes as a labelled text, which repeats any other cause of a refusal.
+        with contextlib.suppress(RequestRefusedError):
+            return node.send_message(recipient, payload.decode(), key, urgent=True)
+    return node.send_message(recipient, text, key)
 
 
 def _get_recipient(node: NodeClient, packet: Any) -> str:

@@ -1,4 +1,4 @@
-"""Labels for reactions, replies and alerts, for which a mesh message has no field."""
+"""Labels for reactions, replies, and alerts that cannot be sent as urgent."""
 
 import secrets
 from typing import Any
@@ -27,7 +27,7 @@ def add_label(node: NodeClient, data: Any) -> str | None:
     Return None for a reaction to an unknown text, since it means nothing by itself.
     """
     text: str = data.payload.decode()
-    if data.portnum == PortNumber.ALERT_APP:
+    if text and data.portnum == PortNumber.ALERT_APP:
         labels = ["alert"]
     elif text and (data.emoji or data.reply_id):
         kind = "reaction" if data.emoji else "reply"

@@ -15,6 +15,7 @@ WITHOUT_NODES_CONFIG_ID = 69420  # The `want_config_id` of a client that needs n
 ONLY_NODES_CONFIG_ID = 69421  # The second stage of a phone app's handshake.
 PRIVATE_HARDWARE_MODEL = 255
 US_REGION_CODE = 1
+ALERT_PRIORITY = 110
 
 # Message name -> field name -> (field number, scalar type or message name).
 MESSAGE_FIELDS: dict[str, dict[str, tuple[int, str]]] = {
@@ -48,6 +49,7 @@ MESSAGE_FIELDS: dict[str, dict[str, tuple[int, str]]] = {
         "id": (6, "fixed32"),
         "rx_time": (7, "fixed32"),
         "want_ack": (10, "bool"),
+        "priority": (11, "uint32"),
     },
     "Data": {
         "portnum": (1, "uint32"),

@@ -37,12 +37,14 @@ from cellmesh.gateways.meshtastic.read_tracker import ReadTracker
 from cellmesh.gateways.meshtastic.schema import (
     BROADCAST_NODE_NUMBER,
     TEXT_PORT_NUMBERS,
+    PortNumber,
     RoutingError,
     decode_message,
 )
 from cellmesh.gateways.meshtastic.short_names import assign_short_names
 from cellmesh.gateways.meshtastic.translation import (
     Translator,
+    encode_notification,
     encode_queue_status,
 )
 from cellmesh.gateways.meshtastic.waiting_clients import (
@@ -54,6 +56,7 @@ from cellmesh.gateways.meshtastic.waiting_clients import (
 # From the handshake to the first forwarded packet. `meshtastic --info` aborts if its receiving
 # thread handles a text while it prints the node list.
 FORWARDING_DELAY_S = 2.0
+ALERT_LIMIT_WARNING = "The node refused the alert as an urgent message; it was sent as a text"
 
 logger = logging.getLogger(__name__)
 
@@ -84,6 +87,7 @@ class Session(NodeFollower):
         self._pending_config_id: int | None = None  # Of a handshake that waits for the node.
         self._reported_views: dict[int, NodeView] = {}
         self._notice_filter = NoticeFilter()
+        self._emergency_versions: dict[int, tuple[int, int]] = {}  # The last reported, by address.
         inherited_state = waiting_clients.get_inherited_state()
         # Mostly those of commands that have exited. They keep their first deadline.
         self._retained_packets = [
@@ -125,6 +129,7 @@ class Session(NodeFollower):
                 self._report_view(view)
             self._notice_filter.record_initial_views(views)
             for view in views:
+                self._report_emergency(node, view)
                 self._report_unverified_cells(node, view)
             self._send_acknowledgements(node)
             for message in node.list_sent_messages():
@@ -141,6 +146,7 @@ class Session(NodeFollower):
             return
         with self._lock:
             if isinstance(change, NodeView):
+                self._report_emergency(node, change)  # It may have been cleared since.
                 # `change` can be older than the last handshake, and clients accept any position.
                 view = self._read_view(node, change.name)
                 if view.state != "gone" or change.state == "gone":  # After the final view.
@@ -157,9 +163,9 @@ class Session(NodeFollower):
                     change.cursor <= self._max_earlier_cursor
                     or entry_id in self._initial_read_state.entry_ids
                 )
-                payload = self._translator.encode_inbox_item(change, is_earlier)
+                payloads = self._translator.encode_inbox_item(change, is_earlier)
                 sent_at = change.sent_at if isinstance(change, InboxMessage) else None
-                self._forward_text(node, payload, change.sender_address, sent_at)
+                self._forward_text(node, payloads, change.sender_address, sent_at)
 
     def close(self) -> None:
         """Call when the client's stream has ended."""
@@ -202,9 +208,12 @@ class Session(NodeFollower):
         return node.get_node(name)
 
     def _forward_text(
-        self, node: NodeClient, payload: bytes, sender_address: int, sent_at: float | None = None
+        self,
+        node: NodeClient,
+        payloads: list[bytes],
+        sender_address: int,
+        sent_at: float | None = None,
     ) -> None:
-        payloads = [payload]
         # Clients take a text's arrival as `last_heard`, although its sender may be gone.
         if sender_view := self._reported_views.get(sender_address):
             try:
@@ -262,6 +271,10 @@ class Session(NodeFollower):
                 self._translator.encode_refusal(packet.id, error.routing_error, str(error))
             )
             return
+        is_alert = packet.decoded.portnum == PortNumber.ALERT_APP
+        if is_alert and isinstance(write, SentMessage) and not write.urgent:
+            logger.warning(ALERT_LIMIT_WARNING)
+            self._connection.send_payloads([encode_notification(packet.id, ALERT_LIMIT_WARNING)])
         if responses is not None:
             self._connection.send_payloads(responses)
         elif write is None:  # It took effect without a write that another node must hold.
@@ -287,10 +300,29 @@ class Session(NodeFollower):
         if not message.is_expired or message.message_id in self._expired_message_ids:
             return
         is_earlier = message.message_id in self._initial_read_state.expired_message_ids
-        address = self.locator.node_names.index(message.recipient)
+        is_direct = message.recipient in self.locator.node_names  # Otherwise it has `confirm`.
+        address = (
+            self.locator.node_names.index(message.recipient) if is_direct else self.locator.address
+        )
         payload = self._translator.encode_expiry_notice(message, address, is_earlier)
-        self._forward_text(node, payload, address)
+        self._forward_text(node, [payload], address)
         self._expired_message_ids |= {message.message_id}
+
+    def _report_emergency(self, node: NodeClient, view: NodeView) -> None:
+        cell = (view.last_known and view.last_known.emergency) or view.emergency
+        if cell is None:
+            return
+        version = (cell.version.epoch, cell.version.sequence)
+        key = "emergency/{}/{}/{}".format(view.address, *version)
+        # An older view from the stream must not end an emergency that the handshake reported.
+        is_outdated = version < self._emergency_versions.get(view.address, version)
+        if key in self._expired_message_ids or (is_outdated and not cell.value.active):
+            return
+        self._emergency_versions[view.address] = version
+        is_earlier = key in self._initial_read_state.expired_message_ids
+        payloads = self._translator.encode_emergency_notice(view, cell, key, is_earlier)
+        self._forward_text(node, payloads, view.address)
+        self._expired_message_ids |= {key}
 
     def _report_unverified_cells(self, node: NodeClient, view: NodeView) -> None:
         key = self._notice_filter.get_key(view)
@@ -298,7 +330,7 @@ class Session(NodeFollower):
             return
         is_earlier = key in self._initial_read_state.expired_message_ids
         payload = self._translator.encode_unverified_notice(view, key, is_earlier)
-        self._forward_text(node, payload, view.address)
+        self._forward_text(node, [payload], view.address)
         self._expired_message_ids |= {key}
 
     def _send_acknowledgements(self, node: NodeClient) -> None:

@@ -5,8 +5,18 @@ import time
 import zlib
 from collections.abc import Sequence
 
-from cellmesh.client.model import InboxGap, InboxItem, LateCells, NodeInfo, NodeView, SentMessage
+from cellmesh.client.model import (
+    Cell,
+    Emergency,
+    InboxGap,
+    InboxItem,
+    LateCells,
+    NodeInfo,
+    NodeView,
+    SentMessage,
+)
 from cellmesh.gateways.meshtastic.schema import (
+    ALERT_PRIORITY,
     BROADCAST_NODE_NUMBER,
     ONLY_NODES_CONFIG_ID,
     PRIVATE_HARDWARE_MODEL,
@@ -23,6 +33,7 @@ from cellmesh.gateways.presentation import (
     describe_delay,
     describe_gap,
     describe_unverified_values,
+    format_position,
     get_inbox_key,
     replace_control_characters,
     truncate_text,
@@ -41,6 +52,7 @@ WARNING_ABBREVIATIONS = (
     (" h ", "h"),
     (" min", "min"),
     ("delayed ", "+"),
+    ("urgent, ", "!"),
 )
 # The oldest firmware that answers heartbeats. The phone apps refuse any before 2.5.14, and read
 # the last component as a build hash.
@@ -61,6 +73,13 @@ def format_node_id(node_number: int) -> str:
 def encode_queue_status(packet_id: int | None = None) -> bytes:
     status = {"free": QUEUE_CAPACITY, "maxlen": QUEUE_CAPACITY, "mesh_packet_id": packet_id}
     return encode_message("FromRadio", queueStatus=status)
+
+
+def encode_notification(packet_id: int, text: str) -> bytes:
+    message = truncate_text(text, MAX_NOTIFICATION_SIZE_BYTES)
+    return encode_message(
+        "FromRadio", clientNotification={"reply_id": packet_id, "message": message}
+    )
 
 
 class Translator:
@@ -159,24 +178,48 @@ class Translator:
             self.encode_node_info(view),  # Position packets do not refresh `last_heard`.
         ]
 
-    def encode_inbox_item(self, item: InboxItem, is_earlier: bool = False) -> bytes:
-        recipient, channel_index = self.node_number, 0
+    def encode_inbox_item(self, item: InboxItem, is_earlier: bool = False) -> list[bytes]:
+        recipient, channel_index, is_urgent = self.node_number, 0, False
         if isinstance(item, InboxGap):
             text = f"{NOTICE_PREFIX} {describe_gap(item)}"
         else:
-            warning = describe_delay(item)
+            is_urgent = item.urgent
+            warning = ", ".join(filter(None, ["urgent" if is_urgent else "", describe_delay(item)]))
             text = _prepend_warning(item.text, warning, is_earlier) if warning else item.text
+            if item.position:
+                suffix = f" (sent from {format_position(item.position)})"
+                if _encode_text(text + suffix, is_earlier).endswith(suffix.encode()):
+                    text += suffix
             if item.recipient in self._info.channels:
                 recipient = BROADCAST_NODE_NUMBER
                 channel_index = self._info.channels.index(item.recipient)
-        return _encode_packet(
-            get_node_number(item.sender_address),
-            recipient,
-            PortNumber.TEXT_MESSAGE_APP,
+        return _encode_text_packets(
+            (get_node_number(item.sender_address), recipient),
             _encode_text(text, is_earlier),
-            channel_index=channel_index,
-            packet_id=get_inbox_packet_id(self._info, item),
-            timestamp=item.received_at,
+            get_inbox_packet_id(self._info, item),
+            is_urgent,
+            channel_index,
+            item.received_at,
+        )
+
+    def encode_emergency_notice(
+        self, view: NodeView, cell: Cell[Emergency], key: str, is_earlier: bool
+    ) -> list[bytes]:
+        """An emergency that is still active is never labelled as earlier."""
+        text = f"{NOTICE_PREFIX} {view.name} has cleared its emergency"
+        if cell.value.active:
+            text = f"{NOTICE_PREFIX} EMERGENCY of {view.name}"
+            if cell.value.text:
+                text += f': "{cell.value.text}"'
+            if position := (view.last_known and view.last_known.position) or view.position:
+                text += f", last position {format_position(position.value)}"
+            if view.state != "alive":
+                text += ". It is not in contact."
+        return _encode_text_packets(
+            (get_node_number(view.address), self.node_number),
+            _encode_text(text, is_earlier and not cell.value.active),
+            zlib.crc32(key.encode()),
+            cell.value.active,
         )
 
     def encode_expiry_notice(
@@ -184,6 +227,11 @@ class Translator:
     ) -> bytes:
         """The notice comes from the recipient, so that apps show it in that conversation."""
         text = f"{NOTICE_PREFIX} No receipt, and your radio has stopped trying: {message.text}"
+        if message.confirmation and message.recipient.startswith("#"):
+            counts = (
+                f"{message.confirmation.confirmed_count} of {message.confirmation.recipient_count}"
+            )
+            text = f"{NOTICE_PREFIX} Expired, confirmed by only {counts}: {message.text}"
         return _encode_packet(
             get_node_number(recipient_address),
             self.node_number,
@@ -214,12 +262,8 @@ class Translator:
         return self._encode_routing(packet_id, sender, RoutingError.NONE)
 
     def encode_refusal(self, packet_id: int, error: RoutingError, reason: str) -> list[bytes]:
-        message = truncate_text(reason, MAX_NOTIFICATION_SIZE_BYTES)
-        notification = {"reply_id": packet_id, "message": message}
-        return [
-            encode_message("FromRadio", clientNotification=notification),
-            self._encode_routing(packet_id, self.node_number, error),
-        ]
+        routing = self._encode_routing(packet_id, self.node_number, error)
+        return [encode_notification(packet_id, reason), routing]
 
     def encode_response(self, packet_id: int, port_number: PortNumber, payload: bytes) -> bytes:
         return _encode_packet(
@@ -292,6 +336,31 @@ def _encode_text(text: str, is_earlier: bool) -> bytes:
     return truncate_text(text, MAX_TEXT_SIZE_BYTES).encode()
 
 
+def _encode_text_packets(
+    node_numbers: tuple[int, int],
+    payload: bytes,
+    packet_id: int,
+    is_urgent: bool,
+    channel_index: int = 0,
+    timestamp: float | None = None,
+) -> list[bytes]:
+    """An urgent text is repeated as an alert: not every client lists an alert among its texts."""
+    packet_ids = {PortNumber.TEXT_MESSAGE_APP: packet_id}
+    if is_urgent:
+        packet_ids[PortNumber.ALERT_APP] = zlib.crc32(b"alert", packet_id)
+    return [
+        _encode_packet(
+            *node_numbers,
+            port_number,
+            payload,
+            channel_index=channel_index,
+            packet_id=each_id,
+            timestamp=timestamp,
+        )
+        for port_number, each_id in packet_ids.items()
+    ]
+
+
 def _encode_packet(
     sender: int,
     recipient: int,
@@ -311,6 +380,7 @@ def _encode_packet(
             "channel": channel_index,
             "decoded": {"portnum": port_number, "payload": payload, "request_id": request_id},
             "id": packet_id or random.randrange(1, 1 << 32),
+            "priority": ALERT_PRIORITY if port_number == PortNumber.ALERT_APP else None,
             "rx_time": int(time.time() if timestamp is None else timestamp),
         },
     )

@@ -92,6 +92,9 @@ def _check_token(request: web.Request, token: str) -> None:
     """Exchange `/?token=` for a cookie, which removes the token from the address bar."""
     cookie_name = f"cellmesh_page_{request.url.port}"  # Browsers share cookies between ports.
     expected_digest = _hash_text(token)
+    scheme, _, credentials = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() == "bearer" and hmac.compare_digest(_hash_text(credentials), expected_digest):
+        return  # A program, such as Prometheus.
     if "token" in request.query:
         if hmac.compare_digest(_hash_text(request.query["token"]), expected_digest):
             redirect = web.HTTPSeeOther("/")

@@ -1,25 +1,36 @@
 """The last known positions as GeoJSON (RFC 7946) and as GPX 1.1 waypoints."""
 
-from collections.abc import Sequence
-from datetime import UTC, datetime
+from collections.abc import Mapping, Sequence
 from xml.etree import ElementTree
 
 import msgspec
 
-from cellmesh.gateways.presentation import describe_unverified_values, replace_control_characters
+from cellmesh.gateways.presentation import (
+    describe_unverified_values,
+    format_timestamp,
+    replace_control_characters,
+)
 from cellmesh.gateways.web.mirror import RadioSnapshot
 from cellmesh.gateways.web.radio_record import Sighting
 
 GPX_NAMESPACE = "http://www.topografix.com/GPX/1/1"
-DEFAULT_OVERDUE_THRESHOLD_S = 600
+EXPORTED_STATES = ("alive", "overdue", "gone", "catching_up", "unknown")
 
 
-def list_exported_sightings(snapshot: RadioSnapshot, overdue_threshold_s: float) -> list[Sighting]:
-    """Give each radio the state that static/radios.js derives from the same snapshot."""
+def list_exported_sightings(
+    snapshot: RadioSnapshot, overdue_threshold_s: float = 0
+) -> list[Sighting]:
+    """Give each radio the state that static/radios.js derives from the same snapshot.
+
+    Without `overdue_threshold_s`, the thresholds follow the measured cycles.
+    """
 
     def get_state(sighting: Sighting) -> str:
         age_s = sighting.compute_heard_age_s(snapshot.now, snapshot.speed)
-        if sighting.state != "gone" and age_s > overdue_threshold_s:
+        threshold_s = (
+            overdue_threshold_s or snapshot.health.get_cadence(sighting).overdue_threshold_s
+        )
+        if sighting.state != "gone" and age_s > threshold_s:
             return "overdue"
         is_beyond_outage = snapshot.partial_outage and age_s > snapshot.partial_outage.max_silence_s
         if sighting.state == "alive" and (is_beyond_outage or not snapshot.is_live()):
@@ -29,7 +40,7 @@ def list_exported_sightings(snapshot: RadioSnapshot, overdue_threshold_s: float)
     return [msgspec.structs.replace(each, state=get_state(each)) for each in snapshot.radios]
 
 
-def encode_geojson(sightings: Sequence[Sighting]) -> bytes:
+def encode_geojson(sightings: Sequence[Sighting], emergencies: Mapping[str, str]) -> bytes:
     """A radio without a known position is a feature with a null geometry."""
     features = [
         {
@@ -47,13 +58,14 @@ def encode_geojson(sightings: Sequence[Sighting]) -> bytes:
                 "has_shut_down": sighting.has_shut_down,
                 "is_last_write_missing": sighting.is_last_write_missing,
                 "is_reader_isolated": sighting.is_reader_isolated,
-                "fix_time": _format_timestamp(sighting.fix_at),
-                "last_heard_time": _format_timestamp(sighting.heard_at),
+                "fix_time": format_timestamp(sighting.fix_at),
+                "last_heard_time": format_timestamp(sighting.heard_at),
                 "is_fix_age_minimum": sighting.is_fix_age_minimum,
                 "is_heard_age_minimum": sighting.is_heard_age_minimum,
                 "battery_percent": sighting.battery_percent,
                 "temperature_c": sighting.temperature_c,
                 "status": sighting.status,
+                "emergency": emergencies.get(sighting.name),
                 "unverified": _describe_conflict(sighting) or None,
             },
         }
@@ -62,10 +74,12 @@ def encode_geojson(sightings: Sequence[Sighting]) -> bytes:
     return msgspec.json.encode({"type": "FeatureCollection", "features": features})
 
 
-def encode_gpx(sightings: Sequence[Sighting]) -> bytes:
+def encode_gpx(sightings: Sequence[Sighting], emergencies: Mapping[str, str]) -> bytes:
     """A waypoint needs a position, so the file's description lists the radios without one."""
     root = ElementTree.Element("gpx", xmlns=GPX_NAMESPACE, version="1.1", creator="cellmesh")
-    if omitted := [_describe_omitted_radio(each) for each in sightings if each.latitude is None]:
+    if omitted := [
+        _describe_omitted_radio(each, emergencies) for each in sightings if each.latitude is None
+    ]:
         description = ElementTree.SubElement(ElementTree.SubElement(root, "metadata"), "desc")
         description.text = replace_control_characters(
             f"No known position, and so no waypoint: {', '.join(omitted)}"
@@ -77,9 +91,11 @@ def encode_gpx(sightings: Sequence[Sighting]) -> bytes:
             root, "wpt", lat=f"{sighting.latitude:.7f}", lon=f"{sighting.longitude:.7f}"
         )
         display_name = sighting.display_name or sighting.name
-        heard_time = _format_timestamp(sighting.heard_at) or "unknown"
-        fix_time = _format_timestamp(sighting.fix_at)
-        summary = f"{display_name}: {_describe_state(sighting)}; last heard {heard_time}"
+        heard_time = format_timestamp(sighting.heard_at) or "unknown"
+        fix_time = format_timestamp(sighting.fix_at)
+        summary = (
+            f"{display_name}: {_describe_state(sighting, emergencies)}; last heard {heard_time}"
+        )
         if sighting.heard_at and sighting.is_heard_age_minimum:
             summary += " or earlier"
         if fix_time and sighting.is_fix_age_minimum:
@@ -100,8 +116,10 @@ def encode_gpx(sightings: Sequence[Sighting]) -> bytes:
     return document
 
 
-def _describe_state(sighting: Sighting) -> str:
+def _describe_state(sighting: Sighting, emergencies: Mapping[str, str]) -> str:
     texts = [sighting.state]
+    if sighting.name in emergencies:
+        texts.insert(0, f"EMERGENCY {emergencies[sighting.name]}".rstrip())
     if sighting.state == "gone":
         texts.append("shut down" if sighting.has_shut_down else "fell silent")
     if sighting.is_last_write_missing:
@@ -111,8 +129,8 @@ def _describe_state(sighting: Sighting) -> str:
     return "; ".join(texts)
 
 
-def _describe_omitted_radio(sighting: Sighting) -> str:
-    texts = [_describe_state(sighting)]
+def _describe_omitted_radio(sighting: Sighting, emergencies: Mapping[str, str]) -> str:
+    texts = [_describe_state(sighting, emergencies)]
     if sighting.status:
         texts.append(f'status "{sighting.status}"')
     if conflict_text := _describe_conflict(sighting):
@@ -122,9 +140,3 @@ def _describe_omitted_radio(sighting: Sighting) -> str:
 
 def _describe_conflict(sighting: Sighting) -> str:
     return describe_unverified_values(sighting.conflicting_status, sighting.conflicting_position)
-
-
-def _format_timestamp(timestamp: float | None) -> str | None:
-    if timestamp is None:
-        return None
-    return datetime.fromtimestamp(timestamp, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")

@@ -3,6 +3,7 @@
 import secrets
 import threading
 import time
+from functools import partial
 from typing import Literal
 
 from msgspec import Struct
@@ -15,14 +16,17 @@ from cellmesh.client.model import (
     InboxGap,
     InboxItem,
     InboxMessage,
-    MessageState,
     NodeInfo,
     NodeView,
     SentMessage,
 )
 from cellmesh.gateways.follower import NodeFollower, NodeLocator
 from cellmesh.gateways.meshtastic.state_file import read_state_file, write_state_file
-from cellmesh.gateways.presentation import describe_delay, describe_gap, get_inbox_key
+from cellmesh.gateways.presentation import convert_age_to_timestamp, get_inbox_key
+from cellmesh.gateways.web.health import Health, HealthMonitor
+from cellmesh.gateways.web.incident.log import IncidentLog
+from cellmesh.gateways.web.incident.store import open_incident_store
+from cellmesh.gateways.web.message_entry import MessageEntry, create_entry
 from cellmesh.gateways.web.radio_record import Sighting
 from cellmesh.gateways.web.sightings import SightingLog
 
@@ -48,27 +52,10 @@ class RadioSnapshot(Struct):
     speed: float
     now: float  # The real Unix time; browsers compute ages from it, not from their own clocks.
     radios: list[Sighting]
+    health: Health
 
     def is_live(self) -> bool:
         return self.connection_error is None and self.silence_s is None
-
-
-class MessageEntry(Struct, frozen=True):
-    key: str  # A later entry with the same key replaces this one.
-    timestamp: float  # When this node stored it.
-    sender: str
-    recipient: str
-    text: str
-    state: MessageState | Literal["expired", "lost", "received", "gap", "reset"]
-    sent_at: float | None = None
-    delay_warning: str | None = None
-    idempotency_key: str | None = None
-    sort_key: float = 0  # `timestamp`, unless a step of the clock would reorder the entries.
-    is_unlisted: bool = False  # It reached this state, but the node no longer lists it so.
-
-    def is_unfinished(self) -> bool:
-        is_direct = not self.recipient.startswith("#")
-        return self.state == "pending" or (self.state == "acknowledged" and is_direct)
 
 
 class StoredEntries(Struct):
@@ -92,11 +79,16 @@ class NodeMirror(NodeFollower):
         self.node_id = f"{locator.mesh_id}-{locator.address}"  # Differs for any other gateway.
         self.first_attempt_event = threading.Event()
         self._sighting_log = sighting_log
+        self.incident_log = IncidentLog(open_incident_store(locator), len(locator.node_names))
+        self._health = Health()
+        self._health_monitor: HealthMonitor  # Of the present connection.
         self._connection_error: str | None = f"connecting to node {locator.node_name!r}"
         self._initial_cursor = 0  # The newest when the connection started.
         self._boot_monotonic_s = time.monotonic()
         self._mirror_id = secrets.token_hex(8)
-        self._entries: list[MessageEntry] = []  # Append-only, so readers need no lock.
+        # No entry moves, so readers need no lock. None stands for an outdated confirmation.
+        self._entries: list[MessageEntry | None] = []
+        self._confirmation_indexes: dict[str, int] = {}  # Into `_entries`, by key.
         self._entries_by_key: dict[str, MessageEntry] = {}
         self._newest_sort_key = 0.0
         self._inbox_sort_key = 0.0  # The highest in the present inbox.
@@ -124,6 +116,7 @@ class NodeMirror(NodeFollower):
             speed,
             now,
             sightings,
+            self._health,
         )
 
     def get_message_page(
@@ -136,8 +129,11 @@ class NodeMirror(NodeFollower):
             self._connection_error is None and self.inbox_position.cursor >= self._initial_cursor
         )
         entry_count = len(self._entries)
-        end_index = min(entry_count, start_index + max_entry_count)
-        entries, has_more = self._entries[start_index:end_index], end_index < entry_count
+        end_index, entries = min(max(0, start_index), entry_count), list[MessageEntry]()
+        while end_index < entry_count and len(entries) < max_entry_count:
+            entries.extend(filter(None, [self._entries[end_index]]))
+            end_index += 1
+        has_more = end_index < entry_count
         return MessagePage(
             self._mirror_id,
             end_index,
@@ -153,23 +149,31 @@ class NodeMirror(NodeFollower):
         self._sighting_log.record_connection(info)
         self._boot_monotonic_s = time.monotonic() - info.uptime_s / info.speed
         self._reconcile_sent_messages(node.list_sent_messages())
+        self.incident_log.restore_file()
         self._poll_views(node, info.speed)
+        self._health_monitor = HealthMonitor(info)
+        self._measure_health(info)
         self._connection_error = None
         self.first_attempt_event.set()
 
     def handle_timer(self, node: NodeClient) -> None:
         # Polling, because the time since a radio was last heard changes without a notification.
         self._poll_views(node, self._sighting_log.speed)
+        self._measure_health(node.get_info())
 
     def handle_streamed_view(self, view: NodeView) -> None:
         self._sighting_log.record_streamed_view(view)  # The node may die before the next poll.
+        sighting = self._sighting_log.sightings.get(view.address)
+        self.incident_log.record_view(view, sighting or Sighting(view.address, view.name), None)
 
     def handle_idle_stream(self) -> None:
         self._sighting_log.store_changes()
+        self.incident_log.store.flush()
 
     def handle_disconnection(self, error: Exception) -> None:
-        self._sighting_log.store_changes()
+        self.handle_idle_stream()
         self._connection_error = str(error)
+        self._health = Health(self._health.radios, self._health.repeaters)
         self.first_attempt_event.set()
 
     def handle_change(self, node: NodeClient, change: Change) -> None:
@@ -183,6 +187,8 @@ class NodeMirror(NodeFollower):
             if sighting and sighting.state == "alive":  # The node may die before the next poll.
                 self._poll_views(node, self._sighting_log.speed)
         elif isinstance(change, InboxMessage | InboxGap):
+            if isinstance(change, InboxMessage):
+                self.incident_log.record_message(change)
             if not self.inbox_position.cursor:  # A restored inbox may start before those shown.
                 self._inbox_sort_key = 0
                 self._replaced_entries = {
@@ -198,6 +204,16 @@ class NodeMirror(NodeFollower):
         views = node.list_nodes()
         uptime_s = (request_time_s - self._boot_monotonic_s) * speed
         self._sighting_log.record_views(views, speed, request_time_s, uptime_s)
+        sightings = self._sighting_log.sightings
+        convert_age = partial(convert_age_to_timestamp, speed=speed, request_time_s=request_time_s)
+        for view in views:
+            self.incident_log.record_view(view, sightings[view.address], convert_age)
+        self.incident_log.store.flush()
+
+    def _measure_health(self, info: NodeInfo) -> None:
+        self._health = self._health_monitor.measure_health(
+            info, time.time(), self._sighting_log.sightings.values(), self._entries_by_key.values()
+        )
 
     def _add_inbox_item(self, item: InboxItem, min_sort_key: float) -> None:
         if previous := self._entries_by_key.get(get_inbox_key(item)):  # A replaced disk had it.
@@ -273,6 +289,11 @@ class NodeMirror(NodeFollower):
         if entry != self._entries_by_key.get(entry.key):
             self._entries_by_key[entry.key] = entry
             self._entries.append(entry)
+            if entry.confirmation:  # Each of up to 1,000 updates lists up to 1,000 names.
+                if (index := self._confirmation_indexes.get(entry.key)) is not None:
+                    self._entries[index] = None
+                self._confirmation_indexes[entry.key] = len(self._entries) - 1
+            self.incident_log.store.add_message(entry)
             self._newest_sort_key = max(self._newest_sort_key, entry.sort_key)
 
 
@@ -281,23 +302,3 @@ def _is_state_reverted(previous: MessageEntry, entry: MessageEntry) -> bool:
     if previous.state == "delivered":
         return entry.state != "delivered"
     return (previous.state, entry.state) == ("acknowledged", "pending")
-
-
-def create_entry(item: SentMessage | InboxMessage | InboxGap, node_name: str) -> MessageEntry:
-    if isinstance(item, SentMessage):
-        return MessageEntry(
-            item.message_id,
-            item.sent_at,
-            node_name,
-            item.recipient,
-            item.text,
-            "expired" if item.is_expired else item.state,
-            item.sent_at,
-            idempotency_key=item.idempotency_key,
-        )
-    fields = (get_inbox_key(item), item.received_at, item.sender)
-    if isinstance(item, InboxMessage):
-        return MessageEntry(
-            *fields, item.recipient, item.text, "received", item.sent_at, describe_delay(item)
-        )
-    return MessageEntry(*fields, node_name, describe_gap(item), "reset" if item.is_reset else "gap")

@@ -3,7 +3,6 @@
 import asyncio
 import sys
 from collections.abc import Callable
-from datetime import UTC, datetime
 from pathlib import Path
 
 import msgspec
@@ -23,11 +22,19 @@ from cellmesh.gateways.web.access import (
 )
 from cellmesh.gateways.web.base_map.routes import BaseMap
 from cellmesh.gateways.web.export import (
-    DEFAULT_OVERDUE_THRESHOLD_S,
     encode_geojson,
     encode_gpx,
     list_exported_sightings,
 )
+from cellmesh.gateways.web.http import (
+    MIRROR_KEY,
+    create_download_headers,
+    create_json_response,
+    get_integer,
+    read_json_body,
+)
+from cellmesh.gateways.web.incident.routes import routes as incident_routes
+from cellmesh.gateways.web.metrics import CONTENT_TYPE, SnapshotCollector
 from cellmesh.gateways.web.mirror import NodeMirror
 
 STATIC_DIRECTORY = Path(__file__).parent / "static"
@@ -36,7 +43,6 @@ EXPORT_FORMATS = {
     "geojson": ("application/geo+json", encode_geojson),
     "gpx": ("application/gpx+xml", encode_gpx),
 }
-MIRROR_KEY = web.AppKey("mirror", NodeMirror)
 SEND_LOCK_KEY = web.AppKey("send_lock", asyncio.Lock)
 NODE_ID_HEADER = "Cellmesh-Node-Id"
 
@@ -47,6 +53,8 @@ class SendRequest(msgspec.Struct, forbid_unknown_fields=True):
     idempotency_key: IdempotencyKey | None = None
     inbox_id: str = ""  # Of the disk on which a retry expects its key to be.
     boot_id: str = ""  # A disk without this boot was rolled back, and may lack the key.
+    urgent: bool = False
+    confirm: bool = False
 
 
 async def serve_page(
@@ -94,6 +102,8 @@ def create_application(mirror: NodeMirror, policy: AccessPolicy) -> web.Applicat
             web.get("/api/messages", get_messages),
             web.post("/api/messages", send_message),
             web.get("/export.{extension:geojson|gpx}", export_positions),
+            web.get("/metrics", get_metrics),
+            *incident_routes,
             web.static("/static", STATIC_DIRECTORY),
         ]
     )
@@ -118,15 +128,15 @@ async def get_page(request: web.Request) -> web.FileResponse:
 
 
 async def get_radios(request: web.Request) -> web.Response:
-    return _create_json_response(request.app[MIRROR_KEY].get_radio_snapshot())
+    return create_json_response(request.app[MIRROR_KEY].get_radio_snapshot())
 
 
 async def get_messages(request: web.Request) -> web.Response:
-    start_index = _get_integer(request, "start_index", 0)
+    start_index = get_integer(request, "start_index", 0)
     mirror_id = request.query.get("mirror_id", "")
-    max_entry_count = max(1, _get_integer(request, "max_entry_count", sys.maxsize))
+    max_entry_count = max(1, get_integer(request, "max_entry_count", sys.maxsize))
     page = request.app[MIRROR_KEY].get_message_page(mirror_id, start_index, max_entry_count)
-    return _create_json_response(page)
+    return create_json_response(page)
 
 
 async def get_inbox_id(request: web.Request) -> web.Response:
@@ -141,41 +151,47 @@ async def get_inbox_id(request: web.Request) -> web.Response:
 
 
 async def send_message(request: web.Request) -> web.Response:
-    # Another origin cannot send this content type without a preflight request, which is refused.
-    if request.content_type != "application/json":
-        raise web.HTTPUnsupportedMediaType(text="Content-Type must be application/json")
-
     def write_message(body: SendRequest) -> SentMessage:
         with request.app[MIRROR_KEY].locator.connect() as node:
             info = node.get_info()
             if body.inbox_id not in ("", info.inbox_id) or body.boot_id not in ("", *info.boot_ids):
                 raise UnavailableError("your radio's disk was replaced")
-            return node.send_message(body.recipient, body.text, body.idempotency_key)
+            return node.send_message(
+                body.recipient,
+                body.text,
+                body.idempotency_key,
+                urgent=body.urgent,
+                confirm=body.confirm,
+            )
 
+    body = await read_json_body(request, SendRequest)
     try:
-        body = msgspec.json.decode(await request.read(), type=SendRequest)
         async with request.app[SEND_LOCK_KEY]:
             if _is_request_aborted(request):  # Its page may have sent a later message since.
                 raise UnavailableError("the request's connection has ended")
-            return _create_json_response(await asyncio.to_thread(write_message, body))
+            return create_json_response(await asyncio.to_thread(write_message, body))
     except UnavailableError as error:
         raise web.HTTPServiceUnavailable(text=str(error)) from error
-    except (InputError, msgspec.DecodeError, UnicodeDecodeError) as error:
+    except InputError as error:
         raise web.HTTPBadRequest(text=str(error)) from error
 
 
 async def export_positions(request: web.Request) -> web.Response:
     extension = request.match_info["extension"]
     content_type, encode_sightings = EXPORT_FORMATS[extension]
-    threshold_s = _get_integer(request, "overdue_threshold_s", DEFAULT_OVERDUE_THRESHOLD_S)
-    file_name = f"radios-{datetime.now(UTC):%Y%m%dT%H%M%SZ}.{extension}"
+    mirror, threshold_s = request.app[MIRROR_KEY], get_integer(request, "overdue_threshold_s", 0)
+    sightings = list_exported_sightings(mirror.get_radio_snapshot(), threshold_s)
     return web.Response(
-        body=encode_sightings(
-            list_exported_sightings(request.app[MIRROR_KEY].get_radio_snapshot(), threshold_s)
-        ),
+        body=encode_sightings(sightings, mirror.incident_log.get_emergencies()),
         content_type=content_type,
-        headers={"Content-Disposition": f'attachment; filename="{file_name}"'},
+        headers=create_download_headers("radios", extension),
     )
+
+
+async def get_metrics(request: web.Request) -> web.Response:
+    mirror = request.app[MIRROR_KEY]
+    collector = SnapshotCollector(mirror.get_radio_snapshot(), mirror.incident_log.list_alarms())
+    return web.Response(body=collector.encode_metrics(), headers={"Content-Type": CONTENT_TYPE})
 
 
 def _is_request_aborted(request: web.Request) -> bool:
@@ -184,14 +200,3 @@ def _is_request_aborted(request: web.Request) -> bool:
         return True
     with request.transport.get_extra_info("socket").dup() as client_socket:
         return ClientConnection(client_socket).has_ended()
-
-
-def _get_integer(request: web.Request, name: str, default: int) -> int:
-    try:
-        return int(request.query.get(name, default))
-    except ValueError as error:
-        raise web.HTTPBadRequest(text=f"{name} must be an integer") from error
-
-
-def _create_json_response(value: msgspec.Struct) -> web.Response:
-    return web.Response(body=msgspec.json.encode(value), content_type="application/json")

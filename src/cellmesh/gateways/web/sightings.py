@@ -1,10 +1,8 @@
 """The page's own log: each radio's record, kept across restarts and steps of the clock."""
 
-import contextlib
 import logging
 import sqlite3
 import time
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +10,7 @@ import msgspec
 
 from cellmesh.client.model import NodeInfo, NodeView
 from cellmesh.errors import InputError
+from cellmesh.gateways.web.database import open_database
 from cellmesh.gateways.web.radio_record import (
     GONE_TIMEOUT_S,
     Sighting,
@@ -21,6 +20,10 @@ from cellmesh.gateways.web.radio_record import (
 )
 
 FORMAT_VERSION = 1
+TABLE_DEFINITIONS = (
+    "sightings (address INTEGER PRIMARY KEY, json TEXT)",
+    "settings (name TEXT PRIMARY KEY, value)",
+)
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 MIN_CLOCK_STEP_S = 1
 
@@ -95,7 +98,7 @@ class SightingLog:
         self._has_unstored_changes = False
         self._boot_id = _read_boot_id()
         try:
-            with self._open_database() as database:
+            with open_database(self._path, FORMAT_VERSION, TABLE_DEFINITIONS) as database:
                 records, settings = _read_tables(database)
             sightings = {address: decode_sighting(record) for address, record in records.items()}
         except (OSError, sqlite3.Error, msgspec.DecodeError) as error:
@@ -209,27 +212,8 @@ class SightingLog:
         self._state = sightings, _read_clock_offset_s()
         self._has_unstored_changes = True
 
-    @contextlib.contextmanager
-    def _open_database(self) -> Iterator[sqlite3.Connection]:
-        """Create whatever is missing: a restore of the data directory may replace the file."""
-        self._path.parent.mkdir(mode=0o700, exist_ok=True)
-        with contextlib.closing(sqlite3.connect(self._path, timeout=1)) as database, database:
-            (version,) = database.execute("PRAGMA user_version").fetchone()
-            if version not in (0, FORMAT_VERSION):
-                raise InputError(
-                    f"{self._path} has format_version={version}; "
-                    f"this program supports format_version={FORMAT_VERSION}"
-                )
-            database.execute(
-                "CREATE TABLE IF NOT EXISTS sightings (address INTEGER PRIMARY KEY, json TEXT)"
-            )
-            database.execute("CREATE TABLE IF NOT EXISTS settings (name TEXT PRIMARY KEY, value)")
-            if version == 0:
-                database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
-            yield database
-
     def _store_log(self) -> None:
-        with self._open_database() as database:
+        with open_database(self._path, FORMAT_VERSION, TABLE_DEFINITIONS) as database:
             stored_records, stored_settings = _read_tables(database)
             records = {
                 address: msgspec.json.encode(sighting).decode()

@@ -22,6 +22,13 @@ export async function requestJson(path, options = {}) {
   return response.json();
 }
 
+export const postJson = (path, body) =>
+  requestJson(path, {
+    method: "POST",
+    headers: { "Content-Type": "application/json" },
+    body: JSON.stringify(body),
+  });
+
 /** Call `update` repeatedly, with `intervalMs` between the end of one call and the next. */
 export async function startPolling(update, intervalMs) {
   try {

@@ -31,12 +31,12 @@ function getOverlayStyle({ geometry, properties }) {
   const getColour = (key) =>
     [properties[key], `#${properties[key]}`].find((colour) => CSS.supports("color", colour));
   const color = getColour("stroke") ?? getColour("marker-color") ?? DEFAULT_OVERLAY_COLOUR;
-  const fillOpacity = geometry.type.endsWith("Point") ? 0.6 : 0.15;
-  return { color, fillColor: getColour("fill") ?? color, fillOpacity, weight: 2 };
+  const dashArray = geometry.type.endsWith("Point") ? "2 4" : null; // Unlike a radio's marker.
+  return { color, fillColor: getColour("fill") ?? color, fillOpacity: 0.15, weight: 2, dashArray };
 }
 
 function createOverlayLayer({ name, features }, handleHover) {
-  const pointToLayer = (_, position) => L.circleMarker(position, { radius: 3 });
+  const pointToLayer = (_, position) => L.circleMarker(position, { radius: 9 });
   return L.geoJSON(features, { style: getOverlayStyle, pointToLayer })
     .on("mouseover click", ({ propagatedFrom: { feature } }) =>
       handleHover(feature.properties.name || name),

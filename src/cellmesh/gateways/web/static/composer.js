@@ -12,11 +12,13 @@ const isSameRecipient = (a, b) => a.toLowerCase() === b.toLowerCase();
 const readForm = () => ({
   recipient: getElement("recipient").value.trim(),
   text: getElement("text").value,
+  urgent: getElement("urgent").checked,
+  confirm: getElement("confirm").checked,
 });
 
 export class Composer {
   #conversationId;
-  #drafts; // { recipient, text } by conversation ID, for all tabs. Each has a text.
+  #drafts; // Values of `readForm` by conversation ID, for all tabs. Each has a text.
   #shownDraftJson; // The stored draft that the form last showed or wrote.
   #otherChannels = [];
   #radios = [];
@@ -35,8 +37,9 @@ export class Composer {
     addButtonListener("unconfirmed-list", ({ name, value: key }) => {
       if (name === "retry") return this.outbox.sendRequest(key, true);
       if (name === "edit") {
-        const { conversation_id, recipient, text } = this.outbox.findRequest(key);
-        this.#drafts.value = { ...this.#drafts.value, [conversation_id]: { recipient, text } };
+        const { conversation_id, recipient, text, urgent, confirm } = this.outbox.findRequest(key);
+        const draft = { recipient, text, urgent, confirm };
+        this.#drafts.value = { ...this.#drafts.value, [conversation_id]: draft };
         openConversation(conversation_id);
         this.showDraft(conversation_id);
         getElement("text").focus();
@@ -57,7 +60,7 @@ export class Composer {
     this.showDraft(conversationId);
     this.outbox.renderRows();
     // Disabled until now, because the draft replaces any earlier input.
-    getElement("recipient").disabled = getElement("text").disabled = false;
+    for (const id of ["recipient", "text", "urgent", "confirm"]) getElement(id).disabled = false;
   }
 
   renderRecipients(radios) {
@@ -96,6 +99,7 @@ export class Composer {
   #fillForm(draft) {
     getElement("recipient").value = draft?.recipient ?? getRecipient(this.#conversationId) ?? "";
     getElement("text").value = draft?.text ?? "";
+    for (const flag of ["urgent", "confirm"]) getElement(flag).checked = Boolean(draft?.[flag]);
   }
 
   #storeDraft() {
@@ -127,7 +131,7 @@ export class Composer {
   }
 
   #renderForm() {
-    const { recipient, text } = readForm();
+    const { recipient, text, urgent } = readForm();
     const sizeBytes = new TextEncoder().encode(text).length;
     const isTooLong = sizeBytes > MAX_MESSAGE_SIZE_BYTES;
     Object.assign(getElement("text-size"), {
@@ -136,7 +140,9 @@ export class Composer {
     });
     getElement("send").disabled = isTooLong || !text.trim();
     const radio = this.#radios.find(({ name }) => isSameRecipient(name, recipient));
-    renderText("send", recipient ? `Send to ${radio?.label ?? recipient}` : "Send");
+    const action = urgent ? "Send urgent" : "Send";
+    renderText("send", recipient ? `${action} to ${radio?.label ?? recipient}` : action);
+    getElement("send").classList.toggle("urgent", urgent);
     // Any radio can choose any display name, so one never selects the recipient by itself.
     const namesakes = this.#radios
       .filter(({ display_name }) => display_name && isSameRecipient(display_name, recipient))

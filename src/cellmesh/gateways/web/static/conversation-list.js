@@ -11,6 +11,7 @@ import {
 } from "./conversations.js";
 import { createBadge, createElement, getElement, renderList, renderText } from "./dom.js";
 import { createLabelLookup } from "./radios.js";
+import { updateTitle } from "./title.js";
 
 const createOption = ({ key, label, count, hasDraft }) =>
   new Option(label + (count ? ` (${count})` : "") + (hasDraft ? " · draft" : ""), key);
@@ -60,7 +61,7 @@ export function renderConversations(entries, unreadEntries, radios, selectedId, 
 export function renderUnreadTotal(unreadEntries, nodeName) {
   const count = unreadEntries.length;
   const directCount = unreadEntries.filter(isIncomingDirect).length;
-  const prefix = directCount ? `(${count}, ${directCount} direct) ` : `(${count}) `;
-  document.title = `${count ? prefix : ""}${nodeName} · cellmesh`;
+  const prefix = directCount ? `(${count}, ${directCount} direct)` : `(${count})`;
+  updateTitle({ unread: count ? prefix : "", name: `${nodeName} · cellmesh` });
   renderText("unread-count", count);
 }

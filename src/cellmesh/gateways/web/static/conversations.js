@@ -12,8 +12,8 @@ export const isInboxNotice = ({ state }) => state === "gap" || state === "reset"
 export const isOutgoing = (entry) => entry.state !== "received" && !isInboxNotice(entry);
 export const isIncomingDirect = (entry) => entry.state === "received" && !isChannel(entry.recipient);
 export const isAbandoned = ({ state }) => state === "expired" || state === "lost";
-export const isUnfinished = ({ state, recipient }) =>
-  state === "pending" || (state === "acknowledged" && !isChannel(recipient));
+export const isUnfinished = ({ state, recipient, confirmation }) =>
+  state === "pending" || (state === "acknowledged" && (!isChannel(recipient) || !!confirmation));
 const isNotice = (entry) => isInboxNotice(entry) || isAbandoned(entry);
 const getPeerName = (entry) => (isOutgoing(entry) ? entry.recipient : entry.sender);
 

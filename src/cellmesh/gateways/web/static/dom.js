@@ -71,3 +71,14 @@ export function renderList(container, models, createRow) {
   }
   renderedRows.set(container, rows);
 }
+
+/** Fill a description list with the `fields` that have a text. */
+export function renderFields(list, fields) {
+  const models = Object.entries(fields)
+    .filter(([, text]) => text)
+    .flatMap(([name, text]) => [
+      { key: `dt ${name}`, tagName: "dt", text: name },
+      { key: `dd ${name}`, tagName: "dd", text },
+    ]);
+  renderList(list, models, ({ tagName, text }) => createElement(tagName, {}, text));
+}

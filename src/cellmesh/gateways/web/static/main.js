@@ -1,8 +1,10 @@
 // Holds the page's state, polls the gateway and connects the panels.
 
+import { AlarmBanner } from "./alarms.js";
 import { requestJson, setNodeId, startPolling } from "./api.js";
 import { addButtonListener, getElement, renderText } from "./dom.js";
 import { formatDuration } from "./format.js";
+import { renderHealth } from "./health.js";
 import { RadioMap } from "./map.js";
 import { MessagePanel } from "./message-panel.js";
 import {
@@ -12,27 +14,33 @@ import {
   renderSummary,
 } from "./radio-panel.js";
 import { deriveRadios, filterRadios } from "./radios.js";
+import { Replay } from "./replay.js";
 import { StoredValue } from "./stored-value.js";
 
 const RADIO_POLL_INTERVAL_MS = 2000;
 const MESSAGE_POLL_INTERVAL_MS = 400;
+const ALARM_POLL_INTERVAL_MS = 400;
 
 const state = { tabName: "rollCall", query: "", selectedName: null };
 let snapshot = { node_id: "", node_name: "", silence_s: null, speed: 1, radios: [] };
 let clockOffsetS = 0; // The gateway's clock minus the browser's.
 let radios = [];
+let mapRadios = []; // `radios`, or those of the replay.
 let messagePanel = null; // Created from the first snapshot, which identifies the node.
 
 const thresholdMenu = getElement("overdue-threshold");
 const overdueThreshold = new StoredValue("cellmesh/1/overdue-threshold", thresholdMenu.value);
 const radioMap = new RadioMap((selectedName) => updateState({ selectedName }));
+const alarmBanner = new AlarmBanner(showLiveRadio, renderSnapshot);
+const replay = new Replay(() => updateState({ tabName: "events" }), renderSnapshot);
 
 function updateState(changes) {
   Object.assign(state, changes);
   const matches = filterRadios(radios, state.query);
-  renderRadioList(matches, state);
-  renderDetails(radios.find((radio) => radio.name === state.selectedName));
-  radioMap.renderRadios(radios, matches, state.selectedName);
+  renderRadioList(radios, matches, (replay.frame ?? alarmBanner.page).events, state);
+  renderDetails(mapRadios.find((radio) => radio.name === state.selectedName));
+  const mapMatches = replay.frame ? filterRadios(mapRadios, state.query) : matches;
+  radioMap.renderRadios(mapRadios, mapMatches, state.selectedName);
 }
 
 /** A narrow window shows one panel at a time. */
@@ -63,15 +71,26 @@ function describeOutage({ connection_error, silence_s, partial_outage }) {
 
 function showRadio(name) {
   showPanel("map-panel");
-  const radio = radios.find((candidate) => candidate.name === name);
+  const radio = mapRadios.find((candidate) => candidate.name === name);
   if (radio) radioMap.showRadio(radio);
   updateState({ selectedName: name });
 }
 
+function showLiveRadio(name) {
+  replay.stop();
+  showRadio(name);
+}
+
+function deriveReplayRadios({ now, radios, alarms }) {
+  const outage = { connection_error: null, silence_s: null, partial_outage: null };
+  return deriveRadios({ ...snapshot, ...outage, now, radios }, 0, alarms);
+}
+
 function renderSnapshot() {
-  radios = deriveRadios(snapshot, Number(thresholdMenu.value));
+  radios = deriveRadios(snapshot, Number(thresholdMenu.value), alarmBanner.page.alarms);
+  mapRadios = replay.frame ? deriveReplayRadios(replay.frame) : radios;
   const query = { node_id: snapshot.node_id, overdue_threshold_s: thresholdMenu.value };
-  for (const link of getElement("exports").querySelectorAll("a")) {
+  for (const link of document.querySelectorAll("a[download]")) {
     link.search = new URLSearchParams(query);
   }
   getElement("node-name").textContent = snapshot.node_name;
@@ -79,6 +98,8 @@ function renderSnapshot() {
     snapshot.speed === 1 ? "" : ` · time runs at ${snapshot.speed}×`;
   renderText("connection-banner", describeOutage(snapshot));
   renderSummary(radios);
+  if (snapshot.health) renderHealth(snapshot.health);
+  alarmBanner.renderRadios(radios);
   messagePanel?.renderRadios(radios);
   updateState({});
 }
@@ -93,7 +114,8 @@ async function fetchRadios() {
   }
   if (!messagePanel && snapshot.node_name) {
     setNodeId(snapshot.node_id);
-    messagePanel = new MessagePanel(snapshot.mesh_id, snapshot.node_name, showRadio);
+    messagePanel = new MessagePanel(snapshot.mesh_id, snapshot.node_name, showLiveRadio);
+    startPolling(() => alarmBanner.fetchAlarms(), ALARM_POLL_INTERVAL_MS);
     startPolling(() => messagePanel.fetchMessages(), MESSAGE_POLL_INTERVAL_MS);
   }
   renderSnapshot();
@@ -101,14 +123,20 @@ async function fetchRadios() {
 
 addButtonListener("panel-switch", (button) => showPanel(button.value));
 addButtonListener("tabs", (button) => updateState({ tabName: button.dataset.tab }));
-addButtonListener("radio-list", (button) => showRadio(button.value));
+addButtonListener("radio-list", ({ value: name }) =>
+  state.tabName === "events" ? showRadio(name) : showLiveRadio(name),
+);
 addButtonListener("summary", (button) => {
   getElement("search").value = "";
   showPanel("radio-panel");
   updateState({ tabName: button.value, query: "" });
 });
 getElement("search").addEventListener("input", ({ target: { value: query } }) => {
-  const tabName = findTabWithMatches(filterRadios(radios, query), query ? "radios" : state.tabName);
+  const matches = filterRadios(radios, query);
+  const tabName =
+    state.tabName === "events"
+      ? "events"
+      : findTabWithMatches(matches, query ? "radios" : state.tabName);
   updateState({ query, tabName, selectedName: null });
   radioMap.fitMatches();
 });

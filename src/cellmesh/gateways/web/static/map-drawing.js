@@ -1,5 +1,6 @@
 // Draws the graticule, the markers and their labels on a 2D canvas.
 
+import { EVENT_KINDS } from "./events.js";
 import { formatDuration } from "./format.js";
 import { CONDITIONS, getAgeColour } from "./radios.js";
 
@@ -7,13 +8,23 @@ const FONT = '11px system-ui, "Segoe UI", Roboto, "Noto Sans", sans-serif';
 const TEXT_COLOUR = "#17232b";
 const REPEATER_COLOUR = "#33505f";
 const CONDITION_COLOURS = { gone: "#b42318", overdue: "#b45309", shutDown: "#5b6b75" };
+const ALARM_COLOUR = "#e00000";
+const ALARM_RADIUS_PX = 15;
 const LABEL_HEIGHT_PX = 14;
 const LABEL_OFFSET_PX = 12;
 const MAX_LABEL_CANDIDATE_COUNT = 250;
 const MAX_OVERVIEW_ZOOM = 13.25;
 
 // The drawing order of markers. A landmark is a repeater, a search result or one of many alerts.
-export const PRIORITIES = { dimmed: 0, normal: 1, landmark: 2, alert: 3, local: 4, selected: 5 };
+export const PRIORITIES = {
+  dimmed: 0,
+  normal: 1,
+  landmark: 2,
+  alert: 3,
+  local: 4,
+  selected: 5,
+  alarm: 6,
+};
 
 /** Return the largest of 1, 2 and 5 times a power of ten that does not exceed `maximum`. */
 function getRoundStep(maximum) {
@@ -74,6 +85,12 @@ export function drawMarkers(context, markers, { colourField, selectedName, zoom 
     const colour = isFixed ? REPEATER_COLOUR : getAgeColour(radio, colourField);
     const alertColour = CONDITION_COLOURS[radio.condition];
     context.globalAlpha = isMatch ? 1 : 0.15;
+    if (radio.alarm) {
+      traceShape(context, "handheld", x, y, ALARM_RADIUS_PX);
+      Object.assign(context, { fillStyle: ALARM_COLOUR, strokeStyle: "#fff", lineWidth: 2 });
+      context.fill();
+      context.stroke();
+    }
     traceShape(context, radio.kind, x, y, radius);
     context.fillStyle = radio.isCurrent ? colour : "#fff";
     context.strokeStyle = radio.isCurrent ? "#fff" : (alertColour ?? colour);
@@ -92,6 +109,7 @@ export function drawMarkers(context, markers, { colourField, selectedName, zoom 
 }
 
 function getLabelText(radio, colourField) {
+  if (radio.alarm) return `${radio.label} · ${EVENT_KINDS[radio.alarm.kind].label.toUpperCase()}`;
   if (radio.isLocal) return `${radio.label} (you)`;
   if (radio.condition in CONDITION_COLOURS) {
     return `${radio.label} · ${CONDITIONS[radio.condition].label.toLowerCase()}`;
@@ -110,9 +128,11 @@ export function drawLabels(context, markers, { colourField, zoom, width }) {
   const isOverview = zoom <= MAX_OVERVIEW_ZOOM;
   const minPriority = isOverview ? PRIORITIES.landmark : PRIORITIES.normal;
   const candidates = markers.filter(({ priority }) => priority >= minPriority);
-  Object.assign(context, { font: FONT, lineWidth: 3, lineJoin: "round", strokeStyle: "#f8f7f1" });
+  Object.assign(context, { lineWidth: 3, lineJoin: "round", strokeStyle: "#f8f7f1" });
   for (const { radio, x, y, priority } of candidates.slice(-MAX_LABEL_CANDIDATE_COUNT).reverse()) {
     const text = getLabelText(radio, colourField);
+    context.font = radio.alarm ? `bold ${FONT}` : FONT;
+    const offsetPx = radio.alarm ? ALARM_RADIUS_PX + 4 : LABEL_OFFSET_PX;
     const widthPx = context.measureText(text).width;
     const isFree = (left) =>
       left > 0 &&
@@ -129,13 +149,13 @@ export function drawLabels(context, markers, { colourField, zoom, width }) {
           marker.x > left - 4 &&
           marker.x < left + widthPx + 4,
       );
-    const freeSides = [x + LABEL_OFFSET_PX, x - LABEL_OFFSET_PX - widthPx].filter(isFree);
+    const freeSides = [x + offsetPx, x - offsetPx - widthPx].filter(isFree);
     const left =
       freeSides.find(isClearOfMarkers) ??
       (priority > PRIORITIES.landmark ? freeSides[0] : undefined);
     if (left === undefined) continue;
     boxes.push({ left: left - 4, right: left + widthPx + 4, y });
-    context.fillStyle = CONDITION_COLOURS[radio.condition] ?? TEXT_COLOUR;
+    context.fillStyle = radio.alarm ? ALARM_COLOUR : (CONDITION_COLOURS[radio.condition] ?? TEXT_COLOUR);
     context.strokeText(text, left, y + 4);
     context.fillText(text, left, y + 4);
   }

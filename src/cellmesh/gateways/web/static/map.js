@@ -78,6 +78,7 @@ export class RadioMap {
       matches.filter((radio) => radio.condition === condition).length;
     const alertCounts = { gone: countRadios("gone"), overdue: countRadios("overdue") };
     const getPriority = (radio) => {
+      if (radio.alarm) return PRIORITIES.alarm;
       if (radio.name === selectedName) return PRIORITIES.selected;
       if (!matchSet.has(radio)) return PRIORITIES.dimmed;
       if (radio.isLocal) return PRIORITIES.local;
@@ -97,6 +98,7 @@ export class RadioMap {
         radio,
         priority: getPriority(radio),
         isMatch: getPriority(radio) > PRIORITIES.dimmed,
+        isFitted: matchSet.has(radio) || radio.name === selectedName,
       }))
       .sort((a, b) => a.priority - b.priority);
     this.#updateView();
@@ -120,7 +122,7 @@ export class RadioMap {
     if (!map.getContainer().clientHeight) return; // Another panel is shown.
     this.#isMovingView = true;
     map.invalidateSize({ animate: false });
-    const radios = this.#markers.filter(({ isMatch }) => isMatch).map(({ radio }) => radio);
+    const radios = this.#markers.filter(({ isFitted }) => isFitted).map(({ radio }) => radio);
     if (this.#isFitting && radios.length) {
       const positions = radios.map((radio) => locateRadio(radio, radios[0].longitude));
       map.fitBounds(positions, FIT_OPTIONS);

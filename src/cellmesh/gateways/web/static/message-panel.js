@@ -2,6 +2,7 @@
 
 import { requestJson } from "./api.js";
 import { Composer } from "./composer.js";
+import { listMissingRadios } from "./confirmation.js";
 import { renderConversations, renderUnreadTotal } from "./conversation-list.js";
 import { createEntryFilter, getConversationId, isUnfinished } from "./conversations.js";
 import { addButtonListener, getElement, renderList, renderText } from "./dom.js";
@@ -30,6 +31,8 @@ export class MessagePanel {
   #isComplete = false; // Whether the gateway has all the node's messages.
   #unverifiedKeys = new Set(); // Of entries that only an earlier gateway process has reported.
   #renderedDate = ""; // A row omits the date of a time on this day.
+  #expansions = new Map(); // By key, whether the user has opened its list of missing radios.
+  #hasMissingList = false; // The ages in one have to be updated.
   #nodeName;
   #conversationId;
   #readMarks;
@@ -52,9 +55,14 @@ export class MessagePanel {
     this.#list.addEventListener("click", ({ target }) => {
       const entry = this.#entries.get(target.closest("li")?.dataset.key);
       if (!entry) return;
-      const buttonName = target.name;
+      const { name: buttonName, value, ariaExpanded } = target.closest("button") ?? {};
       this.#markRead([entry]);
       if (buttonName === "sender") showRadio(entry.sender);
+      if (buttonName === "radio") showRadio(value);
+      if (buttonName === "missing") {
+        this.#expansions.set(entry.key, ariaExpanded !== "true");
+        this.#renderMessages();
+      }
       if (buttonName === "reply") this.composeMessage(entry.sender);
     });
     addButtonListener("unread-conversations", (button) => {
@@ -124,6 +132,7 @@ export class MessagePanel {
     // Channels never change.
     const hasNewLabels = radios.some(({ label }, index) => label !== this.#radios[index]?.label);
     this.#radios = radios;
+    if (this.#hasMissingList) this.#renderMessages();
     if (!hasNewLabels && this.#renderedDate === new Date().toDateString()) return;
     this.#getLabel = createLabelLookup(radios);
     this.#composer.renderRecipients(radios);
@@ -258,7 +267,11 @@ export class MessagePanel {
       isUnread: listedUnreadEntries.has(entry),
       senderLabel: this.#getLabel(entry.sender),
       recipientLabel: this.#getLabel(entry.recipient),
+      missingRadios:
+        entry.confirmation &&
+        listMissingRadios(entry.confirmation, this.#radios, this.#expansions.get(entry.key)),
     }));
+    this.#hasMissingList = models.some(({ missingRadios }) => missingRadios?.length);
     renderList(this.#list, models, createMessageRow);
     renderText("mark-read", listedUnreadEntries.size && `Mark ${listedUnreadEntries.size} read`);
     getElement("show-earlier").hidden = this.#listedEntries.length <= this.#rowCount;

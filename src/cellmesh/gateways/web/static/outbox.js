@@ -1,6 +1,6 @@
 // The messages that have left the form, and that the node has not confirmed. All tabs share them.
 
-import { requestJson } from "./api.js";
+import { postJson, requestJson } from "./api.js";
 import { createElement, getElement, renderList } from "./dom.js";
 import { StoredValue, takeStoredValues } from "./stored-value.js";
 
@@ -11,16 +11,19 @@ const createIdempotencyKey = () => crypto.getRandomValues(new Uint32Array(4)).jo
 const normalizeSpaces = (text) => text.trim().replace(/\s+/g, " ");
 const isSameMessage = (a, b) =>
   a.recipient.toLowerCase() === b.recipient.toLowerCase() &&
-  normalizeSpaces(a.text) === normalizeSpaces(b.text);
+  normalizeSpaces(a.text) === normalizeSpaces(b.text) &&
+  !a.urgent === !b.urgent &&
+  !a.confirm === !b.confirm;
 
-function createRow({ key, recipient, text, error, is_refused, isSending, mayRepeat, mayEdit }) {
+function createRow(request) {
+  const { key, recipient, text, urgent, error, is_refused, isSending, mayRepeat, mayEdit } = request;
   const createButton = (name, label, disabled = false) =>
     createElement("button", { name, value: key, disabled }, label);
   const state = isSending ? "Sending" : is_refused ? "Not sent," : "Not confirmed,";
   const row = createElement(
     "li",
     { className: isSending ? "sending" : "" },
-    createElement("b", {}, `${state} to ${recipient || "no recipient"}`),
+    createElement("b", {}, `${state} ${urgent ? "urgent, " : ""}to ${recipient || "no recipient"}`),
     createElement("p", { dir: "auto" }, text),
   );
   if (isSending) return row;
@@ -138,12 +141,9 @@ export class Outbox {
       if (!this.#mayRepeat(request)) request = this.#updateRequest(request, { boot_id });
       // The gateway refuses a retry if the disk was replaced and the page has not warned of it yet.
       const disk = isRetry ? { inbox_id: this.#inboxId || request.inbox_id, boot_id } : {};
-      const { recipient, text } = request;
-      await requestJson("/api/messages", {
-        method: "POST",
-        headers: { "Content-Type": "application/json" },
-        body: JSON.stringify({ recipient, text, idempotency_key: key, ...disk }),
-      });
+      const { recipient, text, urgent, confirm } = request;
+      const message = { recipient, text, urgent, confirm };
+      await postJson("/api/messages", { ...message, idempotency_key: key, ...disk });
       this.removeRequest(key);
       return true;
     } catch (error) {

@@ -1,8 +1,10 @@
-// The summary, the three lists of radios, and the details of the selected radio.
+// The summary, the lists of radios and events, and the details of the selected radio.
 
-import { createBadge, createElement, getElement, renderList } from "./dom.js";
+import { createBadge, createElement, getElement, renderFields, renderList } from "./dom.js";
+import { EVENT_KINDS, renderEvents } from "./events.js";
 import { formatCoordinates, formatFixAge, formatHeardAge, formatTimestamp } from "./format.js";
-import { CONDITIONS, LOW_BATTERY_PERCENT, hasLowBattery } from "./radios.js";
+import { CONDITIONS, LOW_BATTERY_PERCENT, createLabelLookup, hasLowBattery } from "./radios.js";
+import { createMatcher } from "./search.js";
 
 const ROLL_CALL_ORDER = ["gone", "overdue", "catchingUp", "unknown", "shutDown"];
 const PERMANENT_SUMMARY_KEYS = new Set(["in contact", "overdue", "gone silent"]);
@@ -44,8 +46,9 @@ function describeGoneReport({ is_last_write_missing, is_reader_isolated, has_shu
 
 const TABS = {
   rollCall: {
-    includes: (radio) => radio.condition !== "alive",
+    includes: (radio) => radio.condition !== "alive" || radio.alarm !== null,
     compare: (a, b) =>
+      !a.alarm - !b.alarm ||
       ROLL_CALL_ORDER.indexOf(a.condition) - ROLL_CALL_ORDER.indexOf(b.condition) ||
       b.is_last_write_missing - a.is_last_write_missing ||
       compareNames(a, b),
@@ -65,15 +68,22 @@ const TABS = {
   },
   repeaters: {
     includes: isRepeater,
-    compare: (a, b) => (a.battery_percent ?? -1) - (b.battery_percent ?? -1) || compareNames(a, b),
+    compare: (a, b) =>
+      (a.condition === "alive") - (b.condition === "alive") ||
+      (a.battery_percent ?? -1) - (b.battery_percent ?? -1) ||
+      compareNames(a, b),
     describe: (radio) => [
       describeHeard(radio) + (radio.temperature_c === null ? "" : ` · ${radio.temperature_c} °C`),
     ],
     emptyText: "No repeaters.",
   },
+  events: { includes: () => false, emptyText: "No events yet." },
 };
 
-function createRadioRow({ key, label, lines, warning, condition, batteryPercent, isSelected }) {
+const describeAlarm = ({ kind, text }) => [EVENT_KINDS[kind].label, text].filter(Boolean).join(": ");
+
+function createRadioRow(model) {
+  const { key, label, alarm, lines, warning, condition, batteryPercent, isSelected } = model;
   const heading = createElement("span", { className: "row" }, createElement("b", {}, label));
   if (batteryPercent !== null) {
     const limits = { max: 100, low: LOW_BATTERY_PERCENT + 0.5, high: 50, optimum: 100 };
@@ -86,6 +96,7 @@ function createRadioRow({ key, label, lines, warning, condition, batteryPercent,
     heading.append(createBadge(CONDITIONS[condition].label, CONDITIONS[condition].severity));
   }
   const details = lines.map((line) => createElement("small", {}, line));
+  if (alarm) details.unshift(createElement("small", { className: "alarm" }, alarm));
   if (warning) details.push(createElement("small", { className: "warning" }, warning));
   const button = createElement(
     "button",
@@ -96,11 +107,8 @@ function createRadioRow({ key, label, lines, warning, condition, batteryPercent,
   return createElement("li", {}, button);
 }
 
-export function renderRadioList(matches, { tabName, query, selectedName }) {
-  for (const button of getElement("tabs").children) {
-    button.ariaSelected = button.dataset.tab === tabName;
-    button.lastChild.textContent = matches.filter(TABS[button.dataset.tab].includes).length;
-  }
+/** Return the number of rows. */
+function renderRadios(matches, { tabName, selectedName }) {
   const tab = TABS[tabName];
   const models = matches
     .filter(tab.includes)
@@ -108,6 +116,7 @@ export function renderRadioList(matches, { tabName, query, selectedName }) {
     .map((radio) => ({
       key: radio.name,
       label: radio.label,
+      alarm: radio.alarm && describeAlarm(radio.alarm),
       lines: tab.describe(radio),
       warning: describeGoneReport(radio),
       condition: radio.condition,
@@ -115,10 +124,26 @@ export function renderRadioList(matches, { tabName, query, selectedName }) {
       isSelected: radio.name === selectedName,
     }));
   renderList(getElement("radio-list"), models, createRadioRow);
+  return models.length;
+}
+
+export function renderRadioList(radios, matches, events, state) {
+  const { tabName, query } = state;
+  for (const button of getElement("tabs").children) {
+    button.ariaSelected = button.dataset.tab === tabName;
+    const count = button.querySelector(".count");
+    if (count) count.textContent = matches.filter(TABS[button.dataset.tab].includes).length;
+  }
+  const rowCount =
+    tabName === "events"
+      ? renderEvents(events, createLabelLookup(radios), createMatcher(query))
+      : renderRadios(matches, state);
+  getElement("health").hidden = tabName !== "repeaters" || Boolean(query);
+  getElement("log-exports").hidden = tabName !== "events";
   getElement("overdue-setting").hidden = tabName !== "rollCall";
   Object.assign(getElement("radio-list-empty"), {
-    hidden: models.length > 0 || (!query && matches.length === 0), // No data is not "nobody".
-    textContent: query ? "Nothing in this list matches the search." : tab.emptyText,
+    hidden: rowCount > 0 || (!query && matches.length === 0), // No data is not "nobody".
+    textContent: query ? "Nothing in this list matches the search." : TABS[tabName].emptyText,
   });
 }
 
@@ -154,6 +179,7 @@ export function renderDetails(radio) {
     ageText + (timestamp === null ? "" : ` (${formatTimestamp(timestamp)})`);
   const hasPosition = radio.latitude !== null;
   const fields = {
+    Alarm: radio.alarm && describeAlarm(radio.alarm),
     State: CONDITIONS[radio.condition].label,
     Warning: describeGoneReport(radio),
     [isStatusCurrent(radio) ? "Status" : "Last status"]: radio.status,
@@ -168,15 +194,7 @@ export function renderDetails(radio) {
     Kind: radio.kind,
     Channels: radio.channels.join(" "),
   };
-  const models = Object.entries(fields)
-    .filter(([, text]) => text)
-    .flatMap(([name, text]) => [
-      { key: `dt ${name}`, tagName: "dt", text: name },
-      { key: `dd ${name}`, tagName: "dd", text },
-    ]);
   getElement("details-name").textContent = radio.label;
   getElement("details-message").hidden = radio.isLocal;
-  renderList(getElement("details-fields"), models, ({ tagName, text }) =>
-    createElement(tagName, {}, text),
-  );
+  renderFields(getElement("details-fields"), fields);
 }

@@ -1,5 +1,6 @@
 // What the page derives from the gateway's list of radios.
 
+import { EVENT_KINDS } from "./events.js";
 import { createMatcher } from "./search.js";
 
 export const LOW_BATTERY_PERCENT = 25;
@@ -38,14 +39,30 @@ function getCondition({ state, has_shut_down }, isReachable, heardAgeS, overdueT
   return isReachable ? "alive" : "unknown";
 }
 
-export function deriveRadios(snapshot, overdueThresholdS) {
+/** An urgent message can arrive before the row with its sender's position. */
+function applyMessagePosition(radio, alarms) {
+  const alarm = alarms.findLast(({ kind, position }) => kind === "urgent_message" && position);
+  if (!alarm || (radio.fix_at !== null && radio.fix_at >= (alarm.written_at ?? 0))) return radio;
+  const { latitude, longitude } = alarm.position;
+  if (latitude === radio.latitude && longitude === radio.longitude) return radio;
+  // The message does not date its position, which is no older than the one before it.
+  const undated = radio.fix_at === null && { fix_at: alarm.seen_at, is_fix_age_minimum: true };
+  return { ...radio, latitude, longitude, ...undated };
+}
+
+/** If `overdueThresholdS` is 0, the thresholds follow the cycles that the gateway has measured. */
+export function deriveRadios(snapshot, overdueThresholdS, allAlarms) {
   const getAge = (timestamp, offsetS) =>
     timestamp === null ? null : Math.max(0, snapshot.now - timestamp) * snapshot.speed + offsetS;
-  return snapshot.radios.map((radio) => {
+  return snapshot.radios.map((sighting) => {
+    const alarms = allAlarms.filter(({ name }) => name === sighting.name);
+    const radio = applyMessagePosition(sighting, alarms);
+    const cadence = snapshot.health[radio.kind === "repeater" ? "repeaters" : "radios"];
+    const thresholdS = overdueThresholdS || cadence.overdue_threshold_s;
     const heardAgeS = getAge(radio.heard_at, radio.heard_offset_s);
     const isBeyondOutage = heardAgeS > (snapshot.partial_outage?.max_silence_s ?? Infinity);
     const isReachable = isLive(snapshot) && !isBeyondOutage;
-    const condition = getCondition(radio, isReachable, heardAgeS, overdueThresholdS);
+    const condition = getCondition(radio, isReachable, heardAgeS, thresholdS);
     // A repeater does not move, so its position needs no age.
     const isDated = radio.kind === "repeater" || !radio.is_fix_age_minimum;
     const isRenamed = radio.display_name && radio.display_name !== radio.name;
@@ -56,6 +73,7 @@ export function deriveRadios(snapshot, overdueThresholdS) {
       heardAgeS,
       fixAgeS: getAge(radio.fix_at, radio.fix_offset_s),
       condition,
+      alarm: alarms.findLast(({ kind }) => kind === "emergency") ?? alarms.at(-1) ?? null,
       isLocal: radio.name === snapshot.node_name,
       isCurrent: condition === "alive" && radio.is_position_readable && isDated,
     };
@@ -74,6 +92,7 @@ export function filterRadios(radios, query) {
     const { name, display_name, status, conflicting_status, kind, condition, channels } = radio;
     const numberedKind = `${kind} ${name.match(/\d+/) ?? ""}`; // "repeater 3" finds rpt-03.
     const states = [CONDITIONS[condition].label, radio.state === "gone" && "gone"];
+    if (radio.alarm) states.push("alarm", EVENT_KINDS[radio.alarm.kind].label, radio.alarm.text);
     const texts = [name, display_name, status, conflicting_status, numberedKind];
     return isMatch([...texts, ...states, ...channels]);
   });
