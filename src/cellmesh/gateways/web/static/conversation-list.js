@@ -10,19 +10,18 @@ import {
   listOwnChannels,
 } from "./conversations.js";
 import { createBadge, createElement, getElement, renderList, renderText } from "./dom.js";
+import { createLabelLookup } from "./radios.js";
+import { updateTitle } from "./title.js";
 
-const createOption = ({ key, count, hasDraft }) =>
-  new Option(
-    getConversationLabel(key) + (count ? ` (${count})` : "") + (hasDraft ? " · draft" : ""),
-    key,
-  );
+const createOption = ({ key, label, count, hasDraft }) =>
+  new Option(label + (count ? ` (${count})` : "") + (hasDraft ? " · draft" : ""), key);
 
-function createUnreadButton({ key, count }) {
+function createUnreadButton({ key, label, count }) {
   const isDirect = isRadioConversation(key);
   const button = createElement(
     "button",
     { value: key, className: isDirect ? "direct" : "" },
-    `${getConversationLabel(key)} `,
+    `${label} `,
     createBadge(count, isDirect ? "unread" : ""),
   );
   return createElement("li", {}, button);
@@ -33,10 +32,16 @@ export function renderConversations(entries, unreadEntries, radios, selectedId, 
   for (const id of unreadEntries.map(getPrimaryConversationId)) {
     unreadCounts.set(id, (unreadCounts.get(id) ?? 0) + 1);
   }
+  const getLabel = createLabelLookup(radios);
   const renderIds = (containerId, ids, createRow) =>
     renderList(
       getElement(containerId),
-      ids.map((key) => ({ key, count: unreadCounts.get(key), hasDraft: draftIds.includes(key) })),
+      ids.map((key) => ({
+        key,
+        label: getLabel(getConversationLabel(key)),
+        count: unreadCounts.get(key),
+        hasDraft: draftIds.includes(key),
+      })),
       createRow,
     );
   const activeIds = new Set([...entries.map(getPrimaryConversationId), selectedId, ...draftIds]);
@@ -56,7 +61,7 @@ export function renderConversations(entries, unreadEntries, radios, selectedId, 
 export function renderUnreadTotal(unreadEntries, nodeName) {
   const count = unreadEntries.length;
   const directCount = unreadEntries.filter(isIncomingDirect).length;
-  const prefix = directCount ? `(${count}, ${directCount} direct) ` : `(${count}) `;
-  document.title = `${count ? prefix : ""}${nodeName} · cellmesh`;
+  const prefix = directCount ? `(${count}, ${directCount} direct)` : `(${count})`;
+  updateTitle({ unread: count ? prefix : "", name: `${nodeName} · cellmesh` });
   renderText("unread-count", count);
 }
