@@ -110,3 +110,49 @@ def test_request_of_a_session_gets_no_message_of_a_sibling_branch(ana, ben, cho)
     assert list_answers(ben, cho, ana) == missing[1:]
     cho.merge_records(missing[0])
     assert list_answers(ben, cho, ana) == missing
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/core.md#open")
+def test_wiped_owner_shows_no_earlier_status_before_the_later_one_returns(ana):
+    earlier, _ = (write_version(ana, STATUS, index) for index in range(2))
+    ana.wipe().merge_records(earlier)
+    assert STATUS not in ana.view_owner(ana).cells
+
+
+@pytest.mark.parametrize(
+    "is_clock_stepped",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/core.md#open"
+            ),
+        ),
+    ],
+)
+def test_later_status_wins_if_a_disk_with_a_wrong_wall_clock_had_no_contact(
+    ana, ben, is_clock_stepped
+):
+    """In both runs the last boot finds a write, by its wall clock, of two hours ago."""
+    ana.wall_clock_error_s = 24 * HOUR_S
+    if is_clock_stepped:
+        ana.timeline.advance(2 * HOUR_S)
+    else:
+        ana.boot({}, is_clock_set=False)
+        ana.write_status("on the disk")
+        snapshot = ana.take_snapshot()
+        ana.timeline.advance(2 * HOUR_S)
+    ana.boot({}, is_clock_set=False)
+    ana.synchronize_clocks(ben)
+    write_version(ana, STATUS, 0)
+    ben.receive_all(ana)
+    if is_clock_stepped:
+        ana.timeline.advance(60)
+        ana.boot({}, is_clock_set=False)
+        ana.write_status("on the disk")
+        snapshot = ana.take_snapshot()
+        ana.wall_clock_error_s += 2 * HOUR_S
+    ana.boot(snapshot, is_clock_set=False)
+    ana.receive_all(ben)
+    assert ana.get_cell(ana, STATUS).value == ("on the disk" if is_clock_stepped else "status 0")

@@ -92,3 +92,13 @@ def test_message_to_a_running_walk_in_whose_identity_has_not_arrived_is_delivere
     mesh.wait_until(lambda: mesh.get_message_state(message_id) is WriteState.DELIVERED, 120)
     assert read_texts(mesh, "dee") == ["report to base"]
     assert mesh.finish().violations == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/core.md#open")
+def test_message_to_a_mistyped_name_ends_once_every_walk_in_is_identified(ana, dee, timeline):
+    ana.synchronize_clocks(dee)
+    message = ana.send_message("de", "gate code 4711")
+    for _ in range(30):
+        timeline.advance(60)
+        ana.receive_all(dee)
+    assert ana.state.get_message_state(message.id) is not WriteState.PENDING
