@@ -67,7 +67,7 @@ PUSHED_HEADER_SHARE = 0.5
 REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pushed records.
 MAX_WHOLE_SHARE = 0.45  # Of a turn. A longer record may be sent in fragments.
 IDLE_SUMMARY_COUNT = 4
-PARALLEL_SUMMARY_SCORE = 30
+PARALLEL_SUMMARY_SCORE = 16
 OWN_RECORD_COUNT = 8  # So many of this node's unacknowledged records are queued at a time.
 
 
