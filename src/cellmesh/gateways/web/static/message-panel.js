@@ -2,10 +2,12 @@
 
 import { requestJson } from "./api.js";
 import { Composer } from "./composer.js";
+import { listMissingRadios } from "./confirmation.js";
 import { renderConversations, renderUnreadTotal } from "./conversation-list.js";
 import { createEntryFilter, getConversationId, isUnfinished } from "./conversations.js";
 import { addButtonListener, getElement, renderList, renderText } from "./dom.js";
 import { createMessageRow } from "./message-row.js";
+import { createLabelLookup } from "./radios.js";
 import { ReadMarks } from "./read-marks.js";
 import { createMatcher } from "./search.js";
 import { StoredValue } from "./stored-value.js";
@@ -23,11 +25,14 @@ export class MessagePanel {
   #rowCount = PAGE_SIZE;
   #isFollowingEnd = true;
   #radios = [];
+  #getLabel = createLabelLookup([]);
   #mirrorId = "";
   #nextIndex = 0;
   #isComplete = false; // Whether the gateway has all the node's messages.
   #unverifiedKeys = new Set(); // Of entries that only an earlier gateway process has reported.
   #renderedDate = ""; // A row omits the date of a time on this day.
+  #expansions = new Map(); // By key, whether the user has opened its list of missing radios.
+  #hasMissingList = false; // The ages in one have to be updated.
   #nodeName;
   #conversationId;
   #readMarks;
@@ -50,9 +55,14 @@ export class MessagePanel {
     this.#list.addEventListener("click", ({ target }) => {
       const entry = this.#entries.get(target.closest("li")?.dataset.key);
       if (!entry) return;
-      const buttonName = target.name;
+      const { name: buttonName, value, ariaExpanded } = target.closest("button") ?? {};
       this.#markRead([entry]);
       if (buttonName === "sender") showRadio(entry.sender);
+      if (buttonName === "radio") showRadio(value);
+      if (buttonName === "missing") {
+        this.#expansions.set(entry.key, ariaExpanded !== "true");
+        this.#renderMessages();
+      }
       if (buttonName === "reply") this.composeMessage(entry.sender);
     });
     addButtonListener("unread-conversations", (button) => {
@@ -119,9 +129,12 @@ export class MessagePanel {
   }
 
   renderRadios(radios) {
-    const hasNewRadios = radios.length !== this.#radios.length; // Channels never change.
+    // Channels never change.
+    const hasNewLabels = radios.some(({ label }, index) => label !== this.#radios[index]?.label);
     this.#radios = radios;
-    if (!hasNewRadios && this.#renderedDate === new Date().toDateString()) return;
+    if (this.#hasMissingList) this.#renderMessages();
+    if (!hasNewLabels && this.#renderedDate === new Date().toDateString()) return;
+    this.#getLabel = createLabelLookup(radios);
     this.#composer.renderRecipients(radios);
     this.#renderMessages();
   }
@@ -230,7 +243,8 @@ export class MessagePanel {
     const query = getElement("message-search").value;
     if (!query) return createEntryFilter(this.#conversationId.value, this.#radios);
     const isMatch = createMatcher(query);
-    return ({ sender, recipient, text }) => isMatch([sender, recipient, text]);
+    return ({ sender, recipient, text }) =>
+      isMatch([this.#getLabel(sender), this.#getLabel(recipient), text]);
   }
 
   #listEntries() {
@@ -247,9 +261,17 @@ export class MessagePanel {
     this.#listedEntries = entries.filter(this.#createListFilter());
     const listedUnreadEntries = new Set(this.#readMarks.filterUnread(this.#listedEntries));
     const today = (this.#renderedDate = new Date().toDateString());
-    const models = this.#listedEntries
-      .slice(-this.#rowCount)
-      .map((entry) => ({ ...entry, today, isUnread: listedUnreadEntries.has(entry) }));
+    const models = this.#listedEntries.slice(-this.#rowCount).map((entry) => ({
+      ...entry,
+      today,
+      isUnread: listedUnreadEntries.has(entry),
+      senderLabel: this.#getLabel(entry.sender),
+      recipientLabel: this.#getLabel(entry.recipient),
+      missingRadios:
+        entry.confirmation &&
+        listMissingRadios(entry.confirmation, this.#radios, this.#expansions.get(entry.key)),
+    }));
+    this.#hasMissingList = models.some(({ missingRadios }) => missingRadios?.length);
     renderList(this.#list, models, createMessageRow);
     renderText("mark-read", listedUnreadEntries.size && `Mark ${listedUnreadEntries.size} read`);
     getElement("show-earlier").hidden = this.#listedEntries.length <= this.#rowCount;
