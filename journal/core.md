@@ -38,7 +38,7 @@ a restarted reader started again from nothing. A round of patches had doubled th
   it assumed that the mesh clock runs while all nodes are off; and it rounded up, above a write 30 ms later on a lost disk. Writes less
   than about a second apart, with a restore between them, can still be misordered (soak seed 304091).
 - **A mesh without any wall clock** counts from 2025. When it met a dated clock, its acknowledged writes lost to older ones. An owner now
-  stamps such cells again. That does not help a cell which it adopts after the jump (seed 307135).
+  stamps such cells again. That does not help a cell which it [adopts after the jump](#open).
 - **Gap notices are a timeout,** and each rule that shortened it gave avoidable notices. It now runs only while the sender is silent or has
   reported a lost disk, a relay is heard to lack the message too, and no node has just returned. A notice in the seconds after a
   heal remains possible (seed 110133).
@@ -52,11 +52,37 @@ a restarted reader started again from nothing. A round of patches had doubled th
 
 The plan was a core of 2,000 lines. It has about 2,500, because dating, gap policy and converted stamps are not in the model.
 
+## The second round of tracing
+
+We traced 25 failing seeds. The guess from the first round, that a wiped owner vouches for a cell which it has adopted, was wrong in all five seeds that we had put down to it.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A wiped reader showed an older version (5 seeds) | A wiped owner's full row truly had no such cell. That set the reader's mark, which passed to whatever old version a carrier brought | A proof of absence passes only to a version that is stamped after it |
+| A later write lost to an older one (606818) | The owner had a wall clock, but took the undated clock of a wiped neighbour | A wall clock outranks an undated mesh clock at a boot |
+| A gap notice for a message that its sender had (616830) | `LOSS` was stamped with the time of its write, so it covered the present disk's messages too | Its stamp stays below them |
+| With that fix, a reader waited for ever | Recovered messages had evicted a predecessor, and ranked between it and its successor, so no reader had proof | The sender raises `LOSS` to cover such an eviction |
+| A gap notice although a radio held the message (609414) | A request that names a session got no answer from the sessions that it continues | The holder follows the chain id |
+| A gap notice although all relays had the message by then (614161) | A relay's request counted as proof of its lack for a whole timeout | Only one since the last review counts |
+| A false gone report, withdrawn after 2 s (618846) | A text in the first frame of a new boot completed the last boot's shutdown notice | A frame is evidence of its sender before its items are merged |
+| A reader never showed a wiped owner's status (710316), or kept telemetry that the owner lacked (700276) | Only relays returned lost row cells, and no full row matched the radio's | A radio offers a cell that a later row lacks |
+| A cell from a third clock was held back for the catch-up time | The reader expected the owner to stamp the held one again | A row from after the jump that names the cell ends the wait |
+
+Five seeds were errors of the checker: it did not see a message without a body in the ring or on a wiped disk, and took an adopted version for a write of the new boot.
+
 ## Open
 
-- After its clock jumps, a reader holds back a cell whose stamp is from another clock and below the held cell's write time, because the owner should
-  stamp the held one again. If the newer cell is from a third clock and an earlier boot, nobody does, and it waits for the catch-up time: 3 of 5,800 histories.
-- An owner that has lost its disk adopts whichever of its old cells a neighbour returns first, and shows it until a later one arrives (29 s in a live audit).
-  A reader that has also lost its disk can show it too (seed 307217). Listing an adopted cell as `last_known` for the catch-up time would hide most cases.
-- A mistyped recipient is accepted while a walk-in is unidentified, and stays `pending` until the ring evicts it. Its header is not pushed, so the sender's next
-  channel message waits for a request: 37 s instead of 2 s in one run.
+- **Writes on two disks are ordered by their stamps, which can be wrong.** Each case needs a lost disk, and a wall clock that is unset or wrong. Each has a mirror
+  with the same inputs and the other true order, so a rule that passes the seed only moves the error.
+  - A write that no contact followed, and then a step of the wall clock (609777, 608152). The mirror is an old backup with a steadily wrong clock.
+    Letting the present disk win would pass 609777, and lose the later write in that mirror, which needs one fault less.
+  - A backup from before a clockless write's first contact is restored (606654). The mirror is a wipe, a write and a restart.
+  - Both writes are from lost disks, and the later one was stamped on an undated or paused mesh clock (700948, 710262).
+
+  A disk id in each text cell would decide the first. It changes the stored format, and was not tried.
+- **A gap timeout can end in the seconds after a heal,** or while the holder restarts too often to send (606302, 618306, 511661). The reader has then heard nothing new.
+  The message follows, marked late. The checker still counts it, because the holder is connected at that instant.
+- **An owner that has lost its disk** shows whichever of its old cells a neighbour returns first, until a later one arrives (29 s in a live audit).
+  We tried listing it as `last_known` for the catch-up time. That is over 120 s, so the owner missed the promise of convergence, and we undid it.
+- **A mistyped recipient** is accepted while a walk-in is unidentified, and stays `pending` until the ring evicts it. Ending it earlier would also end a message to a real
+  walk-in that is out of range. Its header is not pushed, so the sender's next channel message waits for a request: 37 s instead of 2 s in one run.

@@ -70,7 +70,16 @@ Each is compared with a version that gave a message p99 of 54, 43 and 40 s on `m
 | Two headers beside each pushed channel message | 67, 44, 45 | 7 to 24 s more |
 | Vouching for a neighbour after 420 s instead of 300 s | 51, 52, 40 | Up to 23 s less. Its effect on false gone reports was not measured |
 
+## Repair after a ring overflows on several disks
+
+In 32 random runs with 290 messages and a few lost disks, 10 still had repair traffic 15 to 25 minutes after the last fault. Three causes were behind that, and now none has.
+
+- A relay requested evicted messages for which no ring is proof. A tighter bound in `GapPolicy._is_below_ring` gave a loss without a gap notice, so the guess
+  now ends only the requests on other nodes' behalf. Those also stop at their longest interval.
+- Each such request queued all 128 headers again. The lowest go first, so the messages that the requester really lacked were never sent. A relay now gets no
+  such answer, and a radio one in a catch-up time.
+- A radio offered a message that another chain had evicted, and got no proof, because the ring's numbers were dense.
+
 ## Open
 
-After a sender has lost its disk twice, a relay can request evicted messages for over an hour, and each request is answered with the ring's headers (5 of 26 random
-seeds). `GapPolicy._is_below_ring` bounds a missing message's stamp by that of the message which links to it. A tighter bound gave a loss without a gap notice.
+A message that only a radio holds, and that no later one links to, is found only by a relay's random sweep. That took over 700 s in one soak seed.

@@ -60,10 +60,11 @@ def test_owner_with_a_wall_clock_does_not_write_on_an_undated_mesh_clock(ana, be
     assert ben.get_cell(ana, STATUS) == later
 
 
-def test_radio_notices_that_a_later_row_has_an_earlier_version(ana, ben):
+@pytest.mark.parametrize("has_earlier_version", [False, True])
+def test_radio_notices_that_a_later_row_lacks_its_version(ana, ben, has_earlier_version):
     old, later = (write_version(ana, POSITION, index) for index in range(2))
     ben.receive_all(ana)
-    ana.wipe().merge_records(old)
+    ana.wipe().merge_records(*[old] * has_earlier_version)
     ana.timeline.advance(60)
     assert ben.receive_frame(ana, (), [(ana, Form.FULL)])
     assert ben.state.list_disowned_cells() == [later]

@@ -64,7 +64,7 @@ class Presence:
         self.row_written_us = DISTANT_PAST_US  # When a row last brought a recent write.
         self.jumped_us = DISTANT_PAST_US  # When this node last left a lagging clock.
         self.lagging_offset_us = 0  # Of that clock.
-        self.disowned_cells: list[Cell] = []  # A later row of the last frame had an older version.
+        self.disowned_cells: list[Cell] = []  # A later row of the last frame lacked each.
         # By kind and owner: when the held version, or an earlier one, was the owner's newest.
         self._proofs_us = [[DISTANT_PAST_US] * MAX_NODE_COUNT for _ in CLIENT_KINDS]
         self._text_hashes = [0] * MAX_NODE_COUNT  # Of the full row that proves the telemetry.
@@ -160,6 +160,8 @@ class Presence:
                 elif held is not None and cell.stamp < held.stamp < tick * TICK_MS:
                     self.disowned_cells.append(held)
             if form is Form.FULL:
+                if position is None or telemetry is None:
+                    self._note_absent_cells(row)
                 is_new |= self._prove_full_row(address, position, telemetry, text_hash, time_us)
             elif time_us > position_proofs_us[address] and position == positions[address]:
                 position_proofs_us[address], is_new = time_us, True
@@ -284,6 +286,13 @@ class Presence:
                 return
             effects.held_copies.append(copy)
         effects.changed_owners.append(address)
+
+    def _note_absent_cells(self, row: Row) -> None:
+        """Until its owner has them back, no full row of it matches, and so none proves a text."""
+        for kind, cell in ((POSITION, row.position), (TELEMETRY, row.telemetry)):
+            held = self._store.cells[kind][row.address]
+            if cell is None and held is not None and held.stamp < row.tick * TICK_MS:
+                self.disowned_cells.append(held)
 
     def _revoke_absence_proof(self, first: Cell) -> None:
         """A wiped owner has truly had no cell, which vouches for none that it wrote before."""
