@@ -1,4 +1,4 @@
-"""Cells of record formats 1 to 5, and the conversion as a whole."""
+"""Cells of record formats 1 to 6, and the conversion as a whole."""
 
 import contextlib
 
@@ -9,11 +9,16 @@ from cellmesh.live.cell_mirror import CellMirror
 from cellmesh.live.node_store import NodeStore
 from cellmesh.protocol.core.node_state import RECORD_FORMAT_VERSION
 from cellmesh.protocol.core.records import (
-    CLIENT_KINDS,
+    EMERGENCY,
+    END,
+    LOSS,
     MEMBER,
     POSITION,
     ROW_KINDS,
     STATUS,
+    Cell,
+    Message,
+    compute_fingerprint,
     create_copy,
 )
 from cellmesh.protocol.effects import StoreRecord
@@ -30,6 +35,7 @@ from tests.support.old_disks import (
 )
 
 VALUES = dict(enumerate(["Ana", (12, -7), pack_telemetry(80, 21), "on scene"]))
+STAMP = 1_790_000_000_000
 TICK = 1 << 20
 TEXT_STAMP = 1_800_000_000 << 16
 
@@ -51,7 +57,7 @@ def boot_from_write(version, kind, stamp, value, history_id=77):
     return Core("ana", {"format": version, f"write/{kind}": write})
 
 
-@pytest.mark.parametrize("kind", CLIENT_KINDS)
+@pytest.mark.parametrize("kind", VALUES)
 def test_stamps_keep_the_order_of_the_writes_across_formats(kind):
     value = VALUES[kind]
     versions = [(1, 0), (1, 1), (1, 2 * TICK), (1, 2880 * TICK), (2, 0), (150, 7 * TICK)]
@@ -127,6 +133,32 @@ def test_walk_in_has_the_same_identity_in_every_format():
 def test_unreadable_records_are_refused(values, cause):
     with pytest.raises(StoreError, match=cause):
         Core("ana", values)
+
+
+def test_format_6_keeps_its_cells_and_messages():
+    dee, status = NODES["dee"].member, (1, 3, 5_000, "resting")
+    identity = (dee.name, dee.kind.value, dee.channels, dee.public_key)
+    text_hash = compute_fingerprint((None, status)) % (2**20 - 1) + 1
+    message = (1, 77, 1, 4_000, 77, 2, 0, (), b"body")
+    core = Core(
+        "ana",
+        {
+            "format": 6,
+            "own/4": (STAMP + 9, (None, None, 0), STAMP + 9, False, None),
+            "own/8": (STAMP + 8, None, STAMP + 8, False, None),
+            "cells/1/3": status,
+            "cells/1/4": (1, 4, 6_000, (None, None, text_hash)),
+            "cells/4/5": (4, 5, 1_000, identity),
+            "messages/1/77/1": message,
+        },
+    )
+    state = core.state
+    assert not any(state.store.cells[EMERGENCY])
+    assert [state.store.cells[kind][0].stamp for kind in (END, LOSS)] == [STAMP + 9, STAMP + 8]
+    assert state.store.cells[END][1] == Cell(1, END, 6_000, (None, None, text_hash))
+    assert not state.view_owner(NODES["ben"].member, 0).is_last_write_missing
+    assert state.directory.get_member(4) == dee
+    assert state.store.get_record(message[:3]) == Message(*message, False, False, None)
 
 
 def open_store(store):
