@@ -4,7 +4,15 @@ import math
 import re
 import time
 
-from cellmesh.client.model import InboxGap, InboxItem, InboxMessage, Position
+from cellmesh.client.model import (
+    Cell,
+    Emergency,
+    InboxGap,
+    InboxItem,
+    InboxMessage,
+    NodeView,
+    Position,
+)
 
 # C0 and C1 controls, and the two code points that XML 1.0 excludes.
 CONTROL_CHARACTER_PATTERN = re.compile("[\x00-\x1f\x7f-\x9f\ufffe\uffff]")
@@ -43,6 +51,15 @@ def get_inbox_key(item: InboxItem) -> str:
     if isinstance(item, InboxMessage):
         return item.message_id
     return f"gap/{item.sender_address}/{item.session_id}/{item.first_number}/{item.last_number}"
+
+
+def get_emergency_cell(view: NodeView) -> Cell[Emergency] | None:
+    """An emergency counts whether or not the node can vouch for it."""
+    return (view.last_known and view.last_known.emergency) or view.emergency
+
+
+def get_emergency_key(address: int, cell: Cell[Emergency]) -> str:
+    return f"emergency/{address}/{cell.version.epoch}/{cell.version.sequence}"
 
 
 def describe_gap(gap: InboxGap) -> str:

@@ -52,6 +52,7 @@ from cellmesh.gateways.meshtastic.waiting_clients import (
     WaitingClients,
     WaitState,
 )
+from cellmesh.gateways.presentation import get_emergency_cell, get_emergency_key
 
 # From the handshake to the first forwarded packet. `meshtastic --info` aborts if its receiving
 # thread handles a text while it prints the node list.
@@ -309,14 +310,15 @@ class Session(NodeFollower):
         self._expired_message_ids |= {message.message_id}
 
     def _report_emergency(self, node: NodeClient, view: NodeView) -> None:
-        cell = (view.last_known and view.last_known.emergency) or view.emergency
-        if cell is None:
+        if (cell := get_emergency_cell(view)) is None:
             return
-        version = (cell.version.epoch, cell.version.sequence)
-        key = "emergency/{}/{}/{}".format(view.address, *version)
+        version, key = (
+            (cell.version.epoch, cell.version.sequence),
+            get_emergency_key(view.address, cell),
+        )
         # An older view from the stream must not end an emergency that the handshake reported.
-        is_outdated = version < self._emergency_versions.get(view.address, version)
-        if key in self._expired_message_ids or (is_outdated and not cell.value.active):
+        reported_version = self._emergency_versions.get(view.address, (-1, -1))
+        if version == reported_version or (version < reported_version and not cell.value.active):
             return
         self._emergency_versions[view.address] = version
         is_earlier = key in self._initial_read_state.expired_message_ids

@@ -11,8 +11,9 @@ from typing import Any
 from msgspec import Struct
 from msgspec.structs import replace
 
-from cellmesh.client.model import Cell, InboxMessage, LateCells, NodeView
+from cellmesh.client.model import Cell, Emergency, InboxMessage, LateCells, NodeView
 from cellmesh.errors import InputError
+from cellmesh.gateways.presentation import get_emergency_cell, get_emergency_key
 from cellmesh.gateways.web.incident.store import Event, EventKind, Fix, IncidentStore
 from cellmesh.gateways.web.radio_record import Sighting
 
@@ -120,7 +121,7 @@ class IncidentLog:
         status = last_known.status or view.status
         position = last_known.position or view.position
         with self._lock:
-            if emergency := last_known.emergency or view.emergency:
+            if emergency := get_emergency_cell(view):
                 is_vouched = convert_age is not None and emergency is view.emergency
                 self._record_emergency(sighting, emergency, get_write_time(emergency), is_vouched)
             is_same_status = status is not None and status.version == sighting.status_version
@@ -136,11 +137,11 @@ class IncidentLog:
                 self._index_event(current)
 
     def _record_emergency(
-        self, sighting: Sighting, cell: Cell[Any], written_at: float | None, is_vouched: bool
+        self, sighting: Sighting, cell: Cell[Emergency], written_at: float | None, is_vouched: bool
     ) -> None:
         """Each version of the cell is one event. `is_vouched`: it is readable at present."""
         now, version = time.time(), (cell.version.epoch, cell.version.sequence)
-        key = "emergency/{}/{}/{}".format(sighting.address, *version)
+        key = get_emergency_key(sighting.address, cell)
         kind: EventKind = "emergency" if cell.value.active else "emergency_cleared"
         event = self._events.get(key) or Event(
             key, kind, sighting.name, now, cell.value.text, None, sighting.position, version

@@ -3,6 +3,8 @@
 
 import * as L from "./leaflet.js";
 
+const MAX_DRIFT_PX = 24; // The canvas moves with a dragged map, and is drawn again after this.
+
 export class CanvasLayer extends L.Layer {
   #canvas = L.DomUtil.create("canvas", "marker-canvas leaflet-zoom-animated");
   #map;
@@ -20,7 +22,11 @@ export class CanvasLayer extends L.Layer {
   onAdd(map) {
     this.#map = map;
     map.getPane("markerPane").append(this.#canvas);
-    map.on("move resize viewreset", () => this.scheduleDraw());
+    map.on("moveend zoom resize viewreset", () => this.scheduleDraw());
+    map.on("move", () => {
+      const driftPx = this.#corner && map.latLngToContainerPoint(this.#corner.position);
+      if (driftPx?.distanceTo([0, 0]) > MAX_DRIFT_PX) this.scheduleDraw();
+    });
     map.on("zoomanim", (event) => this.#animateZoom(event));
     map.on("zoomend", () => {
       this.#isZooming = false;
@@ -55,12 +61,12 @@ export class CanvasLayer extends L.Layer {
     const { x: width, y: height } = map.getSize();
     this.#corner = { position: map.containerPointToLatLng([0, 0]), zoom: map.getZoom() };
     L.DomUtil.setPosition(canvas, map.containerPointToLayerPoint([0, 0]));
+    const size = [width, height].map((lengthPx) => Math.round(lengthPx * devicePixelRatio));
+    if (canvas.width !== size[0] || canvas.height !== size[1]) [canvas.width, canvas.height] = size;
     Object.assign(canvas.style, { width: `${width}px`, height: `${height}px` });
-    // Assigning the size clears the canvas and resets its transform.
-    canvas.width = Math.round(width * devicePixelRatio);
-    canvas.height = Math.round(height * devicePixelRatio);
     const context = canvas.getContext("2d");
-    context.scale(devicePixelRatio, devicePixelRatio);
+    context.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
+    context.clearRect(0, 0, width, height);
     this.#drawContents(context);
   }
 }

@@ -6,6 +6,7 @@ import { formatCoordinates, formatFixAge, formatHeardAge, formatTimestamp } from
 import { CONDITIONS, LOW_BATTERY_PERCENT, createLabelLookup, hasLowBattery } from "./radios.js";
 import { createMatcher } from "./search.js";
 
+const ALARM_ORDER = ["emergency", "urgent_message", undefined];
 const ROLL_CALL_ORDER = ["gone", "overdue", "catchingUp", "unknown", "shutDown"];
 const PERMANENT_SUMMARY_KEYS = new Set(["in contact", "overdue", "gone silent"]);
 const collator = new Intl.Collator(undefined, { numeric: true });
@@ -48,7 +49,7 @@ const TABS = {
   rollCall: {
     includes: (radio) => radio.condition !== "alive" || radio.alarm !== null,
     compare: (a, b) =>
-      !a.alarm - !b.alarm ||
+      ALARM_ORDER.indexOf(a.alarm?.kind) - ALARM_ORDER.indexOf(b.alarm?.kind) ||
       ROLL_CALL_ORDER.indexOf(a.condition) - ROLL_CALL_ORDER.indexOf(b.condition) ||
       b.is_last_write_missing - a.is_last_write_missing ||
       compareNames(a, b),
