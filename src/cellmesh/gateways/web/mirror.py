@@ -180,7 +180,10 @@ class NodeMirror(NodeFollower):
         newest_sort_key = self._newest_sort_key
         if isinstance(change, SentMessage):
             entry = self._create_sent_entry(change, newest_sort_key)
-            self._store_entries(self._entries_by_key | {entry.key: entry})  # Before it is shown.
+            previous = self._entries_by_key.get(entry.key)
+            # Up to 1,000 confirmations, each with a sync, would delay the alarms behind them.
+            if not (entry.confirmation and previous and previous.state == entry.state):
+                self._store_entries(self._entries_by_key | {entry.key: entry})  # Before it shows.
             self._add_entry(entry)
         elif isinstance(change, NodeView) and change.state == "gone":
             sighting = self._sighting_log.sightings.get(change.address)

@@ -112,7 +112,7 @@ export class AlarmBanner {
         mayDismiss: !isUnacknowledged(alarm) && !isCurrent, // Otherwise its owner clears it.
       };
     });
-    models.sort((a, b) => b.isNew - a.isNew);
+    models.sort((a, b) => b.isNew - a.isNew || (b.kind === "emergency") - (a.kind === "emergency"));
     const newAlarms = models.filter(({ isNew }) => isNew);
     renderList(getElement("alarm-list"), models, createAlarmRow);
     getElement("alarm-banner").hidden = !models.length;
@@ -124,6 +124,7 @@ export class AlarmBanner {
     renderText("alarm-warning", warnings.filter(Boolean).join(" "));
     this.#siren.setSounding(newAlarms.some(({ key }) => !this.#queuedKeys.has(key)));
     const names = [...new Set(newAlarms.map(({ name }) => name))];
-    updateTitle({ alarms: names.length ? `⚠ ALARM ${names.join(", ")} ·` : "" });
+    const others = names.length > 1 ? ` +${names.length - 1}` : "";
+    updateTitle({ alarms: names.length ? `⚠ ALARM ${names[0]}${others} ·` : "" });
   }
 }

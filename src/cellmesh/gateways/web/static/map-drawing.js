@@ -8,6 +8,7 @@ const FONT = '11px system-ui, "Segoe UI", Roboto, "Noto Sans", sans-serif';
 const TEXT_COLOUR = "#17232b";
 const REPEATER_COLOUR = "#33505f";
 const CONDITION_COLOURS = { gone: "#b42318", overdue: "#b45309", shutDown: "#5b6b75" };
+const HALO_STYLE = { lineWidth: 3, lineJoin: "round", strokeStyle: "#f8f7f1" };
 const ALARM_COLOUR = "#e00000";
 const ALARM_RADIUS_PX = 15;
 const LABEL_HEIGHT_PX = 14;
@@ -49,9 +50,10 @@ export function drawGraticule(context, map) {
     context.fillStyle = "rgb(60 60 30 / 12%)";
     context.fillRect(...rectangle);
     context.fillStyle = "#5f6055";
+    context.strokeText(text, x, y);
     context.fillText(text, x, y);
   };
-  context.font = FONT;
+  Object.assign(context, { font: FONT, ...HALO_STYLE });
   for (const { degrees, text } of listLines(bounds.getWest(), bounds.getEast(), size.x)) {
     const { x } = map.latLngToContainerPoint([centre.lat, degrees]);
     drawLine([x, 0, 1, size.y], text, x + 4, 13);
@@ -128,7 +130,7 @@ export function drawLabels(context, markers, { colourField, zoom, width }) {
   const isOverview = zoom <= MAX_OVERVIEW_ZOOM;
   const minPriority = isOverview ? PRIORITIES.landmark : PRIORITIES.normal;
   const candidates = markers.filter(({ priority }) => priority >= minPriority);
-  Object.assign(context, { lineWidth: 3, lineJoin: "round", strokeStyle: "#f8f7f1" });
+  Object.assign(context, HALO_STYLE);
   for (const { radio, x, y, priority } of candidates.slice(-MAX_LABEL_CANDIDATE_COUNT).reverse()) {
     const text = getLabelText(radio, colourField);
     context.font = radio.alarm ? `bold ${FONT}` : FONT;
