@@ -29,6 +29,9 @@ RELEASE_PATHS = [
 CELL_NAMES = ("display_name", "position", "telemetry", "status")
 # How the fields that a fixture's version did not have must read.
 ADDED_MESSAGE_FIELDS = {
+    "urgent": False,
+    "confirm": False,
+    "position": None,
     "sent_at": None,
     "delay_s": None,
     "is_late": False,

@@ -70,7 +70,7 @@ def test_set_takes_text_like_an_option_after_double_dash(mesh):
         (("set", "position", "39,38"), "LATITUDE LONGITUDE"),
         (("set", "status", "--wiat"), "No such option"),
         (("set", "telemetry", "full", "20"), "'full' is not a valid integer"),
-        (("send", "#all", "x", "--wait", "delivered"), "direct messages only"),
+        (("send", "#all", "x", "--wait", "delivered"), "needs a direct message or --confirm"),
         (("kill", "nobody"), "unknown node 'nobody'"),
     ],
 )

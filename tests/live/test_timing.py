@@ -90,7 +90,8 @@ def test_partition_that_is_read_late_applies_to_the_frames_after_it(channel):
 
 class RecordingHost:
     def __init__(self, driver):
-        self.provisioning = SimpleNamespace(member=SimpleNamespace(address=0))
+        network = SimpleNamespace(radio=SimpleNamespace(airtime_us=[0] * 256))
+        self.provisioning = SimpleNamespace(member=SimpleNamespace(address=0), network=network)
         self.clock = SimpleNamespace(boot_us=500_000)
         self.due_us = NEVER_US
         self.inputs = []

@@ -89,7 +89,7 @@ def test_sets_renew_a_weak_reader_while_another_partition_ages(ridge, ben):
         age_s = 120 if owner in fresh_owners else rng.randrange(480, 600)
         state.note_alive([owner], NOW_US - age_s * SECOND_US, NOW_US)
     liveness = ridge.create_liveness(NOW_US)
-    liveness.relay_count, mesh_us = 20, ridge.mesh_us + NOW_US
+    liveness.has_many_repeaters, mesh_us = True, ridge.mesh_us + NOW_US
     rows = tuple(
         Row(owner, Form.HEARTBEAT, mesh_us // TICK_US - 4) for owner in sorted(fresh_owners)
     )

@@ -124,7 +124,7 @@ def export_log(
     since: datetime | None,
     until: datetime | None,
 ) -> None:
-    """Write the messages, events and tracks that `gateway web` has logged.
+    """Write the logged messages, events and tracks.
 
     The mesh may be running or stopped. A time without an offset is local.
     """

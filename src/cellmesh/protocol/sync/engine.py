@@ -335,12 +335,13 @@ class Gossip:
         self._backbone.choose_route(now_us)
         self._offers.relay_count = len(self._neighbours.list_relays(now_us))
         self.uplink.confirmations.relay_count = self._offers.relay_count
-        self.uplink.reporter.has_many_relays = self._offers.relay_count > MAX_SPARSE_COUNT
+        repeaters = self._neighbours.list_relays(now_us).keys() & grid.repeaters
+        is_dense = len(repeaters) > MAX_SPARSE_COUNT
+        self.uplink.reporter.has_many_repeaters = self._liveness.has_many_repeaters = is_dense
         self._offers.expire_records(now_us)
         # A radio that was cut off relays until it has a route, but needs no other node's mail.
         backbone = self._backbone
-        is_leaf = backbone.hears_repeater and not backbone.has_dependent_radio(now_us)
-        is_leaf &= self.uplink.reporter.has_many_relays and not context.is_repeater
+        is_leaf = is_dense and not (context.is_repeater or backbone.has_dependent_radio(now_us))
         self._repair.set_role(backbone.is_relay and not is_leaf, now_us)
         if not self._backbone.is_relay:
             self.relay, self._window.are_turns_lost = None, False
@@ -566,7 +567,7 @@ class Gossip:
         relay = self.relay
         return (
             relay is not None
-            and self._offers.relay_count > MAX_SPARSE_COUNT
+            and self._liveness.has_many_repeaters
             and relay.queue.has_new_urgent_item()
         )
 

@@ -9,7 +9,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellmesh.protocol.access.slots import get_slot_grid
-from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
@@ -78,7 +77,7 @@ class Liveness:
         self._clock = state.clock
         self._state = state
         self._grid = get_slot_grid(context.network)
-        self.relay_count = 0  # The other relays that this node hears.
+        self.has_many_repeaters = False  # In range of this node.
         self.risks = ExpiryRisks()
         self._merged_masks: dict[int, int] = {}  # By step: the owners that sets have dated to it.
         self._sent_steps: NDArray[np.int64] | None = None  # By owner, of the last exact set.
@@ -125,7 +124,7 @@ class Liveness:
         is_starting = now_us < MAX_AGE_STEPS * LIVENESS_STEP_US  # Its evidence is incomplete.
         if self._add_partial_set(body, steps, max_size_bits) or is_starting:
             return
-        if self.relay_count > MAX_SPARSE_COUNT:  # Evidence crosses few hops, so it needs no ages.
+        if self.has_many_repeaters:  # Evidence crosses few hops, so it needs no ages.
             return
         limits_bits = LIVENESS_SIZE_BITS, max_size_bits
         step, size_bits = _choose_step(steps, frame_step, limits_bits)
@@ -212,6 +211,6 @@ class Liveness:
         heard_us[self._context.address] = now_us
         is_live = heard_us > now_us - GONE_TIMEOUT_US
         end = int(np.flatnonzero(is_live)[-1]) + 1
-        if self.relay_count > MAX_SPARSE_COUNT:  # An unheard owner must see that it is omitted.
+        if self.has_many_repeaters:  # An unheard owner must see that it is omitted.
             end = max(end, self._grid.owner_count)
         return np.where(is_live, (heard_us + self._clock.offset_us) // LIVENESS_STEP_US, -1)[:end]

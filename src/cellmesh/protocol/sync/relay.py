@@ -97,6 +97,7 @@ class Relay:
         self._end_repeats_us: dict[Cell, int] = {}
         self._turn_bits = 8 * grid.sizes_bytes[SlotKind.TURN]
         self._answer_budget_bits = ANSWER_CAPACITY_TURNS * self._turn_bits
+        self._relay_count = 0  # The others that this one hears.
         self._unsent_message_count = 0  # Those that the last turn left.
         self.queue = GossipQueue(grid)
         self.acknowledgements = PendingAcknowledgements(state.store)
@@ -112,7 +113,7 @@ class Relay:
     def set_peers(self, peers: set[int], relay_count: int, radio_count: int, now_us: int) -> None:
         """On a single path, a repeater that is a peer for the first time may lack every site."""
         self.queue.set_peers(peers, relay_count, radio_count)
-        self._liveness.relay_count = relay_count
+        self._relay_count = relay_count
         self.rows.is_single_path = not self.queue.has_parallel_paths()
         if self.rows.is_single_path and peers & self._unmet_repeaters:
             for site in filter(None, self._state.store.cells[SITE]):
@@ -296,7 +297,7 @@ class Relay:
         topics = self._list_topics(now_us)
         repair.summarizer.add_recent_summary(body, topics, now_us)
         repair.summarizer.add_summaries(body, topics, summary_count, min_score, now_us)
-        if rng.random() * (1 + self._liveness.relay_count) < (1 if is_idle else 0.25):
+        if rng.random() * (1 + self._relay_count) < (1 if is_idle else 0.25):
             repair.add_sweep(body, min(due_bits, int(body.free_bits * (1 - REQUEST_SHARE))))
         if not are_answers_first:
             self._add_answers(body, classes, due_bits)

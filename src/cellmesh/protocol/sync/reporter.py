@@ -32,7 +32,7 @@ class Reporter:
         self._heartbeat_tick_count = round(interval_us / TICK_US + 0.5)
         self._echoed_tick = -1
         self._omitted_tick = -1  # Of the newest liveness set that has omitted this owner.
-        self.has_many_relays = False  # Their turns may have no room for echoes.
+        self.has_many_repeaters = False  # Their turns may have no room for echoes.
         self._propagated_tick = -1  # The same, without the echoes that may not have left this area.
         self._predecessor_reports: dict[int, tuple[Row, int]] = {}
         self._echoed_position: Cell | None = None
@@ -81,7 +81,7 @@ class Reporter:
 
     def is_omitted(self, now_us: int) -> bool:
         """Return whether the sets of many relays show that a whole report was lost."""
-        return self.has_many_relays and self.count_unheard_cycles(now_us) >= 1
+        return self.has_many_repeaters and self.count_unheard_cycles(now_us) >= 1
 
     def is_expiring(self, now_us: int) -> bool:
         """Return whether half of the gone timeout has passed without an echo."""
@@ -91,7 +91,7 @@ class Reporter:
     def needs_retry(self) -> bool:
         """Return whether the last report seems lost. Lost telemetry first waits for a cycle."""
         row = self.unechoed_row
-        if self.has_many_relays and self._cycle_row_count < MIN_RETRY_ROW_COUNT:
+        if self.has_many_repeaters and self._cycle_row_count < MIN_RETRY_ROW_COUNT:
             return False
         return row is not None and (
             row.tick > self._echoed_tick + 1
@@ -179,7 +179,7 @@ class Reporter:
     def _count_unheard_ticks(self, now_us: int) -> int:
         """Among many relays, a missing echo may mean overload, so only a set proves a loss."""
         tick = self._state.get_row(self._address, Form.HEARTBEAT, now_us).tick
-        if self.has_many_relays:
+        if self.has_many_repeaters:
             tick = min(tick, self._omitted_tick + SAFE_AGE_STEPS * LIVENESS_STEP_US // TICK_US)
         return max(0, tick - self._echoed_tick)
 
