@@ -18,7 +18,7 @@ BUSY_ROUNDS = 10  # The frames heard in this many windows measure the load.
 BUSY_WEIGHT = 0.1  # Three such frames halve a retry's probability.
 BACKLOG_ROUNDS = 20  # The grants of this many rounds measure how many senders wait.
 CONGESTED_SHARE = 0.15  # Of those rounds.
-MAX_PERSISTENCE = 0.5
+MAX_PERSISTENCE = 0.2
 GRANT_ROUNDS = 2  # A node defers for this long after a grant, in case it misses the next one.
 
 

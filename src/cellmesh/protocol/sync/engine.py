@@ -22,6 +22,7 @@ from cellmesh.protocol.sync.reception import RecordReceiver
 from cellmesh.protocol.sync.relay import Relay
 from cellmesh.protocol.sync.repair import Reception, Repair
 from cellmesh.protocol.sync.uplink import Uplink
+from cellmesh.protocol.sync.urgency import URGENT_SLOT_COUNT
 from cellmesh.protocol.sync.window import BACKLOG_RECORD_COUNT, Window
 from cellmesh.protocol.wire.envelope import HIGH_SLOT_SIZE_BYTES
 from cellmesh.protocol.wire.frames import (
@@ -44,7 +45,6 @@ ABSENCE_LAPS = 3  # A relay sends a record in about this many turns, so all may 
 MAX_LISTEN_LAPS = 4  # For a clock, by a node that receives frames which it cannot open.
 DEPENDENT_EXPOSURE = 0.01  # Of a repeater's turn, at a radio whose child hears no repeater well.
 FULL_DEMAND_MARGIN_DB = 25  # A relay that hears a radio this well answers it whatever others do.
-URGENT_SLOT_COUNT = 2
 URGENT_RELAY_COUNT = 5  # If all relays in range were at the front, so many would send at once.
 BEACON_RELAY_COUNT = 1.5  # A node hears about this many beacons in a lap,
 MIN_BEACON_PROBABILITY = 0.1  # and one from each relay within a neighbour timeout.
@@ -402,7 +402,9 @@ class Gossip:
         elif activity in (Activity.REPORT, Activity.EXTRA_REPORT):
             frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
         elif activity is Activity.URGENT_REPORT:
-            frame = self._build_urgent_report(slot, now_us)
+            frame = self._framer.create_frame(slot, False, URGENT_SLOT_COUNT)
+            if not self._window.add_calls(frame.body, now_us):
+                return
         elif activity is Activity.URGENT_TURN:
             probability = URGENT_RELAY_COUNT / (1 + self._offers.relay_count)
             if self.relay and self._needs_urgent_turn() and context.rng.random() < probability:
@@ -550,17 +552,10 @@ class Gossip:
     def _needs_urgent_report(self, now_us: int) -> bool:
         return (
             self.relay is None
-            and self._window.has_urgent_record()
+            and self._window.calls.has_call()
             and now_us < self._turn_us + ABSENCE_LAPS * self.grid.turn_interval_us
             and self._budget.has_reserve(now_us)
         )
-
-    def _build_urgent_report(self, slot: int, now_us: int) -> OutgoingFrame | None:
-        window, frame = self._window, self._framer.create_frame(slot, False, URGENT_SLOT_COUNT)
-        if self._context.rng.random() >= window.get_urgent_probability():
-            return None
-        window.add_records(frame.body, now_us)
-        return frame
 
     def _needs_urgent_turn(self) -> bool:
         """A relay on a single path borrows turns and uses windows for any message."""

@@ -23,7 +23,8 @@ class QueuedItem:
     record: Record
     queued_us: int
     fresh_until_us: int = 0
-    deficit: float = 0  # The limit minus the exposure.
+    limit: float = 0
+    exposure: float = 0
     demand: float = 0
     is_pushed: bool = False  # It is queued for all readers, not only on request.
     is_urgent: bool = False
@@ -74,7 +75,7 @@ class GossipQueue:
             record,
             now_us,
             created_us + FRESH_ROUNDS * self._round_us,
-            deficit=limit,
+            limit=limit,
             is_pushed=True,
             is_urgent=has_priority,
             retry_count=self._retry_count,
@@ -101,14 +102,14 @@ class GossipQueue:
 
     def note_heard_record(self, record: Record, exposure: float, sender: int) -> None:
         if (item := self._items.get(record.key)) is not None and record.order >= item.record.order:
-            item.deficit -= exposure
+            item.exposure += exposure
             item.demand -= exposure
             item.is_overheard |= exposure > 0
             self.note_holder(record.key, sender)
 
     def note_send(self, item: QueuedItem, share: float) -> None:
         """Take this relay's send of that share of the record's bytes."""
-        item.deficit -= share
+        item.exposure += share
         item.retry_count -= share
         if not item.offset:  # Last, so that a repeat starves no other item.
             item.demand, item.is_sent, item.is_lost = item.demand - 1, True, False
@@ -134,8 +135,7 @@ class GossipQueue:
     def has_new_urgent_item(self) -> bool:
         """Return whether this relay is at the front of an urgent record's spread."""
         return any(
-            item.is_urgent and item.deficit > URGENT_EXPOSURE - FRONT_EXPOSURE
-            for item in self._items.values()
+            item.is_urgent and item.exposure < FRONT_EXPOSURE for item in self._items.values()
         )
 
     def has_urgent_successor(self, record: Record) -> bool:
@@ -162,7 +162,9 @@ class GossipQueue:
         fresh_items, other_items = [], []
         for key, item in list(self._items.items()):
             is_sole_copy = item.is_pushed and not item.is_overheard
-            if not item.is_sent and (is_sole_copy or self._is_needed_on_path(item)):
+            is_at_front = item.is_pushed and item.exposure < FRONT_EXPOSURE
+            is_at_front &= isinstance(item.record, Message) and item.limit > 1
+            if not item.is_sent and (is_sole_copy or is_at_front or self._is_needed_on_path(item)):
                 item.queued_us = now_us  # No other node may send it, so it waits for room.
             waited_us = now_us - item.queued_us
             is_awaiting_relay = self._is_lacked_by_peer(item) or (
@@ -171,7 +173,7 @@ class GossipQueue:
             if not (
                 item.demand > 0
                 or item.offset
-                or item.deficit > waited_us / self._ageing_us
+                or item.limit - item.exposure > waited_us / self._ageing_us
                 or (is_awaiting_relay and waited_us < self._retry_timeout_us)
             ):
                 del self._items[key]
@@ -183,8 +185,8 @@ class GossipQueue:
             key=lambda item: (
                 not (item.is_lost or item.offset),
                 item.is_repeat,
-                item.is_overheard and self.has_parallel_paths(),
-                -item.deficit,
+                item.exposure >= FRONT_EXPOSURE and self.has_parallel_paths(),
+                item.exposure - item.limit,
             )
         )
         other_items.sort(key=lambda item: item.is_repeat)

@@ -6,7 +6,7 @@ from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.recipients import get_name_code
-from cellmesh.protocol.core.records import END, Cell, Message, Receipt, Record
+from cellmesh.protocol.core.records import END, Cell, Message, Receipt, Record, is_urgent
 from cellmesh.protocol.sync.acknowledgements import list_acknowledged_records
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.offers import Offers
@@ -62,6 +62,8 @@ class RecordReceiver:
         if demand and not is_new:
             self._correct_sender(record, demand, now_us)
         if is_new and not origin.is_turn and not self._context.is_repeater:
+            if is_urgent(record) and record.owner == origin.sender:
+                self._uplink.window.calls.note_overheard_call(record, now_us)
             # A radio's turn is weak, and few relays may all have missed the frame.
             is_end = isinstance(record, Cell) and record.kind == END
             if relay is not None or is_end or self._offers.relay_count < MAX_SPARSE_COUNT:

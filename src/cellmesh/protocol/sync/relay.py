@@ -32,6 +32,7 @@ from cellmesh.protocol.sync.queue import FRESH_ROUNDS, URGENT_EXPOSURE, GossipQu
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
 from cellmesh.protocol.sync.summaries import RECENT_AGE_US
+from cellmesh.protocol.sync.urgency import list_predecessors
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     ALL_TOPIC,
@@ -189,7 +190,7 @@ class Relay:
             # If this relay was running when it was made, its readers probably lack it too.
             limit = TRANSIT_EXPOSURE if created_us > self._start_us else OLD_EXPOSURE
         elif is_urgent(record):
-            for each in self._list_predecessors(record, now_us):
+            for each in list_predecessors(store, record, now_us):
                 queue.push_record(each, URGENT_EXPOSURE, now_us, now_us, has_priority=True)
             limit = URGENT_EXPOSURE
         # An earlier message may arrive after the urgent one, whose readers then wait for it.
@@ -351,18 +352,6 @@ class Relay:
         return (
             TRANSIT_EXPOSURE if is_transit and self.queue.has_parallel_paths() else MESSAGE_EXPOSURE
         )
-
-    def _list_predecessors(self, record: Record, now_us: int) -> list[Message]:
-        """Return the recent messages that the readers of `record` must have first."""
-        store, messages = self._state.store, []
-        while isinstance(record, Message) and record.links:
-            previous = store.rings[record.owner].get(record.links[0])
-            if previous is None or store.get_created_us(previous) < now_us - RECENT_AGE_US:
-                break
-            if previous.body is not None and not store.has_receipt(previous):
-                messages.append(previous)
-            record = previous
-        return messages
 
     def _repeat_ends(self, now_us: int) -> None:
         store = self._state.store

@@ -11,13 +11,13 @@ from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.offers import SETTLE_ROUNDS, Offers
 from cellmesh.protocol.sync.relay import create_update
+from cellmesh.protocol.sync.urgency import UrgentCalls
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Fragment, Reservation, Update
 
 BACKLOG_RECORD_COUNT = 8  # Four windows, which is as long as it takes to get a turn.
 BACKLOG_RECEIPT_COUNT = 3  # A report has room for one receipt, and a window for this many.
 MAX_BUSY_COUNT = 2  # Of the last ten windows. With more, messages are waiting for them.
-URGENT_ATTEMPT_COUNT = 6  # So many successive rounds have an attempt.
 CONTROL_PROBABILITY = 0.5  # Of a claim or a request. One event often gives two nodes one each.
 
 
@@ -41,7 +41,7 @@ class Window:
         self._offsets: dict[Key, int] = {}  # A long record's fragments are sent in rotation.
         self._sent_keys: set[Key] = set()  # In this node's last window.
         self._echoed_us = DISTANT_PAST_US
-        self._urgent_attempt_count = 0  # In windows, since the last success.
+        self.calls = UrgentCalls(context, grid, state)
         self._is_record_displaced = False  # The last window's claim or route left it no room.
         self.is_echo_unlikely = False  # Own records wait, and this relay shares a repeater's turn.
         self.are_turns_lost = False  # Then a relay sends its records as any radio does.
@@ -67,14 +67,12 @@ class Window:
         slot = self._grid.find_next_slot(now_us + self._state.clock.offset_us)
         return self.backoff.count_busy_windows(slot, BUSY_ROUNDS) <= MAX_BUSY_COUNT
 
-    def has_urgent_record(self) -> bool:
-        return any(map(is_urgent, self._state.unacknowledged.values()))
-
     def count_own_messages(self) -> int:
         return sum(isinstance(each, Message) for each in self._state.unacknowledged.values())
 
     def note_echo(self, record: Record, now_us: int) -> bool:
         """Take proof that a relay holds `record`; return whether that is this node's success."""
+        self.calls.note_echo(record)
         is_offered = self._offers.note_echo(record, now_us)
         is_pending = self._state.unacknowledged.get(record.key) == record
         if not (is_offered or is_pending):
@@ -84,7 +82,7 @@ class Window:
         if is_answer := record.key in self._sent_keys:
             self.backoff.reset_probability()
         if is_answer or is_pending:
-            self._echoed_us, self._urgent_attempt_count = now_us, 0
+            self._echoed_us, self.calls.attempt_count = now_us, 0
         return is_answer or is_pending
 
     def is_reserved_for_records(self, slot: int) -> bool:
@@ -92,7 +90,7 @@ class Window:
         return self._is_record_displaced or self.backoff.has_grant(slot)
 
     def note_attempt(self, body: FrameBody, slot: int) -> None:
-        self._urgent_attempt_count += self.has_urgent_record()
+        self.calls.attempt_count += self.calls.has_own_call()
         if self._is_record_displaced:
             return  # The next window has the same order of records.
         contents = (item.content for item in body.items if isinstance(item, Update))
@@ -110,12 +108,7 @@ class Window:
             share = CONTROL_PROBABILITY
         is_fresh &= not self.backoff.attempt_count and now_us > self._echoed_us + self._settle_us
         probability = share * self.backoff.get_probability(slot, is_fresh)
-        return self._context.rng.random() < max(probability, self.get_urgent_probability())
-
-    def get_urgent_probability(self) -> float:
-        """It falls with the failed attempts, so that many calls for help cannot jam each other."""
-        ratio = URGENT_ATTEMPT_COUNT / max(URGENT_ATTEMPT_COUNT, self._urgent_attempt_count)
-        return ratio**2 * self.has_urgent_record()
+        return self._context.rng.random() < max(probability, self.calls.get_probability())
 
     def add_reservation(self, body: FrameBody, now_us: int) -> None:
         """In a report, request a window if a record has had its chance in one."""
@@ -131,7 +124,7 @@ class Window:
         own_records.sort(key=lambda each: isinstance(each, Message) != bool(attempt_count % 2))
         own_records.sort(key=lambda each: isinstance(each, Receipt))
         offers = [record for record, _ in self._offers.list_due_records(now_us)]
-        if self.has_urgent_record():  # Messages keep their order, so the earlier ones go with it.
+        if self.calls.has_own_call():  # Messages keep their order, so the earlier ones go with it.
             kinds = {type(each) for each in own_records if is_urgent(each)}
             own_records.sort(key=lambda each: not (is_urgent(each) or type(each) in kinds - {Cell}))
             offers = []
@@ -149,6 +142,14 @@ class Window:
                 blocked_owners.add(record.owner)
             if not index:
                 self._is_record_displaced = has_prefix and is_whole is None
+
+    def add_calls(self, body: FrameBody, now_us: int) -> bool:
+        """Fill a frame of the urgent report slots; return whether to send it."""
+        if self._context.rng.random() < self.calls.get_probability():
+            self.add_records(body, now_us)
+        for record in () if body.items else self.calls.draw_carried_records(now_us):
+            body.add_item(create_update(self._state, record))
+        return bool(body.items)
 
     def _iterate_pending_times_us(self, now_us: int) -> Iterator[int]:
         """Yield since when each record that needs a window waits. The others fit into reports."""
