@@ -20,7 +20,7 @@ MAX_AGE_STEPS = 12  # Also stands for no evidence.
 # The audiences. Heartbeats bring evidence to the next relays. Only sets are short enough to be
 # repeated until the weakest readers have it.
 RELAYS, WEAK_READERS = range(2)
-MISS_SHARES = np.array([[0.35], [0.55]])  # Of each audience, in one turn.
+MISS_SHARES = np.array([[0.35], [0.63]])  # Of each audience, in one turn.
 
 
 def _compute_risks(ages_steps: ArrayLike) -> NDArray[np.float64]:

@@ -17,6 +17,7 @@ MAX_UNECHOED_COUNT = 3  # At a capture rate of 80%, under 1% of the owners lose 
 MIN_RETRY_ROW_COUNT = 100  # With fewer in a lap's turns, a captured report may have had no echo.
 FULL_ROW_GROUP_SIZE = 16  # So many successive owners share the cycle of their full rows.
 FIRST_SET_US = (MAX_AGE_STEPS + 2) * LIVENESS_STEP_US  # In a cold start, most echoes come by then.
+SPREAD_US = 2 * LIVENESS_STEP_US
 IDLE_TIMEOUT_US = TICK_US + TICK_US // 4  # Without a fix for this long, the client has stopped.
 
 
@@ -84,8 +85,12 @@ class Reporter:
         return self.has_many_repeaters and self.count_unheard_cycles(now_us) >= 1
 
     def is_expiring(self, now_us: int) -> bool:
-        """Return whether half of the gone timeout has passed without an echo."""
-        is_overdue = GONE_TIMEOUT_US // 2 < self.get_unheard_us(now_us) < GONE_TIMEOUT_US
+        """Return whether half of the gone timeout has passed without an echo.
+
+        Among many repeaters, it also takes a set, and new evidence needs longer to spread.
+        """
+        limit_us = GONE_TIMEOUT_US // 2 - SPREAD_US * self.has_many_repeaters
+        is_overdue = limit_us < self.get_unheard_us(now_us) < GONE_TIMEOUT_US
         return is_overdue and now_us > FIRST_SET_US
 
     def needs_retry(self) -> bool:
