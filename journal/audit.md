@@ -155,3 +155,15 @@ The first `crew` run with these checks, on the protocol of wire version 3, had 1
 That run had a position staleness p95 of 22 s when steady and 174 s under faults, a message delay p99 of
 9 and 57 s, and converged in 107 s (copies) and 224 s (messages). At `910c24b`, `district` and `millbrook`
 both had `acknowledged_message_lost` and many `false_gone`, and neither converged.
+
+## Two checks that were stricter than the promises
+
+| Check | What the promise allows | What is still required |
+|---|---|---|
+| `last_write_not_shown` | A gone report that says that a write is missing | It says so until the status arrives, and the status does arrive. |
+| `message_reordered` | A reset notice after the overtaking message, at a reader that knew no earlier message | The sender's disk lacked the overtaken message, which is marked and follows the notice. |
+
+Excusing every flagged gone report was rejected: a protocol could always set the flag. One `crew` run (seed 106, speed 8) then had 25 and 6 documented
+exceptions of these kinds. It still failed, for a wiped owner that showed its own earlier telemetry, which no promise allows.
+
+A gap notice from 0 had excused all messages of earlier sessions, even those numbered above its range. It no longer does.

@@ -200,3 +200,21 @@ one node's grants at both commits, as above, is the next step.
 - Granting a long frame to its receivers at once, outside the round, so that their decoding overlaps
   later rounds. It costs at most the 83 extra grants a second of the third row above.
 - Relay processes that share the `send` calls of a large round.
+
+## What is left outside the protocol
+
+A sampled in-process profile of `millbrook --duration 400`, on a shared machine (6,127 samples; a third more could not be read):
+
+| Part | Share |
+|---|---|
+| Protocol | 74% |
+| Host, recorder, medium and scheduler | 8.5% |
+| Checker | 6.3% |
+| History files | 2.4% |
+| Start-up, freeing the nodes, and samples without a stack | 8.4% |
+
+No function of the simulator has over 2%, so even a free simulator would gain about a third. Garbage collection is 3% of a 1,200 s run.
+
+**Huge pages, not kept.** Each reception visits another node's objects, so we moved the heap to huge pages with `MADV_COLLAPSE`.
+`millbrook --duration 300`, alternately on an idle machine, with one hash: 69.6, 79.6 and 72.2 s without, and 78.8, 69.1 and 68.6 s with.
+Two pairs on the shared machine gave 4% too. That is less than the range, and needs Linux-only code.
