@@ -89,12 +89,12 @@ def test_sets_renew_a_weak_reader_while_another_partition_ages(ridge, ben):
         age_s = 120 if owner in fresh_owners else rng.randrange(480, 600)
         state.note_alive([owner], NOW_US - age_s * SECOND_US, NOW_US)
     liveness = ridge.create_liveness(NOW_US)
-    liveness.relay_count, mesh_us = 20, ridge.mesh_us + NOW_US
+    liveness.has_many_repeaters, mesh_us = True, ridge.mesh_us + NOW_US
     rows = tuple(
         Row(owner, Form.HEARTBEAT, mesh_us // TICK_US - 4) for owner in sorted(fresh_owners)
     )
     liveness.risks.note_turn([Rows(rows)], 3, mesh_us)
-    assert liveness.compute_gains(NOW_US).max() < 1
+    assert liveness.compute_gains(NOW_US)[sorted(fresh_owners)].max() < 1
     reader = ben.create_liveness(NOW_US)
     for _ in range(400):
         body = ridge.create_body(now_us=NOW_US)

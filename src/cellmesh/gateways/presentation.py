@@ -4,7 +4,15 @@ import math
 import re
 import time
 
-from cellmesh.client.model import InboxGap, InboxItem, InboxMessage, Position
+from cellmesh.client.model import (
+    Cell,
+    Emergency,
+    InboxGap,
+    InboxItem,
+    InboxMessage,
+    NodeView,
+    Position,
+)
 
 # C0 and C1 controls, and the two code points that XML 1.0 excludes.
 CONTROL_CHARACTER_PATTERN = re.compile("[\x00-\x1f\x7f-\x9f\ufffe\uffff]")
@@ -45,6 +53,15 @@ def get_inbox_key(item: InboxItem) -> str:
     return f"gap/{item.sender_address}/{item.session_id}/{item.first_number}/{item.last_number}"
 
 
+def get_emergency_cell(view: NodeView) -> Cell[Emergency] | None:
+    """An emergency counts whether or not the node can vouch for it."""
+    return (view.last_known and view.last_known.emergency) or view.emergency
+
+
+def get_emergency_key(address: int, cell: Cell[Emergency]) -> str:
+    return f"emergency/{address}/{cell.version.epoch}/{cell.version.sequence}"
+
+
 def describe_gap(gap: InboxGap) -> str:
     if gap.is_reset:
         return (
@@ -68,3 +85,9 @@ def describe_delay(message: InboxMessage) -> str | None:
         hours, minutes = divmod(math.ceil(message.delay_s / 60), 60)
         warnings.append(f"delayed {hours} h {minutes} min" if hours else f"delayed {minutes} min")
     return ", ".join(warnings) or None
+
+
+def format_timestamp(timestamp: float | None) -> str | None:
+    if timestamp is None:
+        return None
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(timestamp))

@@ -15,7 +15,7 @@ LOOPBACK_HOST_NAMES = frozenset({"localhost", "127.0.0.1", "::1"})
 
 SECURITY_HEADERS = {
     "Content-Security-Policy": (
-        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; "
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' data:; "
         "connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
         "require-trusted-types-for 'script'"
     ),
@@ -92,6 +92,9 @@ def _check_token(request: web.Request, token: str) -> None:
     """Exchange `/?token=` for a cookie, which removes the token from the address bar."""
     cookie_name = f"cellmesh_page_{request.url.port}"  # Browsers share cookies between ports.
     expected_digest = _hash_text(token)
+    scheme, _, credentials = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() == "bearer" and hmac.compare_digest(_hash_text(credentials), expected_digest):
+        return  # A program, such as Prometheus.
     if "token" in request.query:
         if hmac.compare_digest(_hash_text(request.query["token"]), expected_digest):
             redirect = web.HTTPSeeOther("/")
