@@ -265,9 +265,10 @@ def test_message_follows_those_that_its_wiped_sender_has_since_heard_of(start_me
     assert read_texts(mesh, "cho") == ["first", "last"]
 
 
+@pytest.mark.parametrize("is_relayed", [True, False])
 @pytest.mark.parametrize("disk_action", ["wipe", "restore"])
 def test_message_from_a_lost_disk_is_not_silently_overtaken_at_a_returning_reader(
-    start_mesh, disk_action
+    start_mesh, disk_action, is_relayed
 ):
     mesh = start_mesh()
     mesh.apply_action("snapshot", ["ana"])
@@ -281,10 +282,11 @@ def test_message_from_a_lost_disk_is_not_silently_overtaken_at_a_returning_reade
     restart_node(mesh, "ana", disk_action)
     mesh.send_message("ana", "cho", "second")
     mesh.advance(30)
-    mesh.set_link_blocked("ana", "cho", True)  # So a node on the path of "second" holds "first".
+    if is_relayed:  # Then a node on the path of "second" holds "first".
+        mesh.set_link_blocked("ana", "cho", True)
     mesh.apply_action("heal")
     mesh.wait_until(lambda: len(read_texts(mesh, "cho")) == 2, 120)
-    assert_ordered_or_announced(mesh, "cho")
+    assert_ordered_or_announced(mesh, "cho", is_fork_visible=is_relayed)
 
 
 def test_message_from_a_lost_disk_is_not_silently_overtaken_without_a_relay(start_mesh):
