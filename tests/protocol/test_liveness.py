@@ -82,7 +82,7 @@ def test_evidence_from_a_set_without_ages_is_forwarded_in_the_next_minute(ridge,
 
 
 def test_sets_renew_a_weak_reader_while_another_partition_ages(ridge, ben):
-    """The rows of three turns have served the next relays, but not a reader that hears few."""
+    """The rows of five turns have served the next relays, but not a reader that hears few."""
     state, rng = ridge.state, random.Random(1)
     fresh_owners = set(rng.sample(OWNERS, len(OWNERS) // 2))
     for owner in OWNERS:
@@ -93,7 +93,7 @@ def test_sets_renew_a_weak_reader_while_another_partition_ages(ridge, ben):
     rows = tuple(
         Row(owner, Form.HEARTBEAT, mesh_us // TICK_US - 4) for owner in sorted(fresh_owners)
     )
-    liveness.risks.note_turn([Rows(rows)], 3, mesh_us)
+    liveness.risks.note_turn([Rows(rows)], 5, mesh_us)
     assert liveness.compute_gains(NOW_US)[sorted(fresh_owners)].max() < 1
     reader = ben.create_liveness(NOW_US)
     for _ in range(400):
