@@ -157,3 +157,14 @@ def test_later_status_wins_if_a_disk_with_a_wrong_wall_clock_had_no_contact(
     ana.boot(snapshot, is_clock_set=False)
     ana.receive_all(ben)
     assert ana.get_cell(ana, STATUS).value == ("on the disk" if is_clock_stepped else "status 0")
+
+
+@pytest.mark.parametrize("is_restored", [False, True], ids=["wipe", "restore"])
+def test_notice_precedes_a_message_that_follows_only_part_of_a_lost_disk(ana, ben, is_restored):
+    first = ana.send_message("#all", "first")
+    snapshot = ana.take_snapshot() if is_restored else {}
+    recovered, lost = (ana.send_message("#all", text) for text in ("recovered", "lost"))
+    assert ben.deliver_records(first, recovered) == ["first", "recovered"]
+    ana.restart(snapshot).merge_records(first, recovered)
+    assert ben.deliver_records(ana.send_message("#all", "later")) == ["reset", "later"]
+    assert ben.deliver_records(lost) == ["lost (order unknown)"]

@@ -115,7 +115,7 @@ def test_sender_that_knows_of_its_lost_disk_makes_a_new_reader_wait_for_the_lost
     ana.wipe().restart().merge_records(other)
     messages = [ana.send_message("#all", text) for text in "cd"]
     assert ben.deliver_records(*messages, other._replace(body=None)) == []
-    assert ben.deliver_records(earlier) == ["a", "c", "d"]
+    assert ben.deliver_records(earlier) == ["a", "reset", "c", "d"]
 
 
 @pytest.mark.parametrize("is_reader_restarted", [False, True])

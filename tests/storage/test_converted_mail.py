@@ -194,7 +194,7 @@ def test_restored_sender_notices_a_later_message_and_follows_it(create_values):
     ben = Core("ben", create_values({1: ["#all"] * 2}, {1: 2}), [(1, 1), (1, 2)])
     ana.merge_records(*ben.list_messages())
     assert ana.state.has_lost_disk
-    assert ben.merge_records(ana.send_message("ben", "new")) == ["new"]
+    assert ben.merge_records(ana.send_message("ben", "new")) == ["reset", "new"]
 
 
 @pytest.mark.parametrize("is_wiped", [False, True])

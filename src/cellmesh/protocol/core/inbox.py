@@ -76,7 +76,8 @@ class Hole(NamedTuple):
     @property
     def is_recovered(self) -> bool:
         """The sender has only heard of it, after a lost disk."""
-        return self.link in self.message.links[1:] and self.message.stamp >= 0
+        links = self.message.links
+        return self.link in links[1:] and self.link != links[0] and self.message.stamp >= 0
 
     @property
     def max_stamp(self) -> int:
@@ -246,6 +247,15 @@ class Inbox:
             cursor.tip is None or cursor.tip[0] == message.session_id or cursor.tip in message.links
         )
 
+    def _is_first_after_loss(self, cursor: Cursor, message: Message) -> bool:
+        """It follows a recovered message, which may not be the last one of the lost disk."""
+        return (
+            len(message.links) > 1
+            and message.stamp >= 0
+            and message.session_id not in cursor.passed_numbers
+            and not any(link[0] in cursor.reset_sessions for link in message.links)
+        )
+
     def _is_on_other_branch(self, cursor: Cursor, message: Message, number: int) -> bool:
         """Return whether `number` of the chain of `message` cannot follow the last that passed."""
         return (
@@ -276,6 +286,8 @@ class Inbox:
             for each in blocked
         ):
             self._cross_fork(cursor, message)
+        elif self._is_first_after_loss(cursor, message):
+            self._add_reset(message.owner, cursor, message.session_id)
         if text is not None and message.link not in cursor.delivered_links:
             if self._store.get_created_us(message) >= self._delivered_us.get(message.owner, 0):
                 cursor.is_forked = False  # It was sent after all that the inbox has.

@@ -233,7 +233,9 @@ class Outbox:
         """Return the skip count and the links. Only this boot's messages are skipped."""
         chain = self._chain
         if self._run_start is None or chain.last_recovered is not None:
-            links = tuple(filter(None, (chain.last_sent, chain.last_recovered)))
+            # A second link tells readers of the lost disk, so it may repeat the first.
+            first = chain.last_sent or chain.last_recovered
+            links = tuple(filter(None, (first, chain.last_recovered)))
             assert len(links) <= MAX_LINK_COUNT
             self._run_start, self._last_numbers = (number, links), {}
         first_number, links = self._run_start
