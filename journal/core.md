@@ -54,7 +54,7 @@ The plan was a core of 2,000 lines. It has about 2,500, because dating, gap poli
 
 ## The second round of tracing
 
-We traced 25 failing seeds. The guess from the first round, that a wiped owner vouches for a cell which it has adopted, was wrong in all five seeds that we had put down to it.
+We traced about 30 failing seeds. The guess from the first round, that a wiped owner vouches for a cell which it has adopted, was wrong in all five seeds that we had put down to it.
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -64,6 +64,7 @@ We traced 25 failing seeds. The guess from the first round, that a wiped owner v
 | With that fix, a reader waited for ever | Recovered messages had evicted a predecessor, and ranked between it and its successor, so no reader had proof | The sender raises `LOSS` to cover such an eviction |
 | A gap notice although a radio held the message (609414) | A request that names a session got no answer from the sessions that it continues | The holder follows the chain id |
 | A gap notice although all relays had the message by then (614161) | A relay's request counted as proof of its lack for a whole timeout | Only one since the last review counts |
+| A message of a lost disk was overtaken without a notice (720225) | The wiped sender continued from the last message that it had recovered, which was not the last one. No node could see a fork | Its second link, which may repeat the first, gives a reset notice. Keeping the new disk's chain id did too, but marked provably ordered messages as unknown |
 | A false gone report, withdrawn after 2 s (618846) | A text in the first frame of a new boot completed the last boot's shutdown notice | A frame is evidence of its sender before its items are merged |
 | A reader never showed a wiped owner's status (710316), or kept telemetry that the owner lacked (700276) | Only relays returned lost row cells, and no full row matched the radio's | A radio offers a cell that a later row lacks |
 | A cell from a third clock was held back for the catch-up time | The reader expected the owner to stamp the held one again | A row from after the jump that names the cell ends the wait |
@@ -77,11 +78,12 @@ Five seeds were errors of the checker: it did not see a message without a body i
   - A write that no contact followed, and then a step of the wall clock (609777, 608152). The mirror is an old backup with a steadily wrong clock.
     Letting the present disk win would pass 609777, and lose the later write in that mirror, which needs one fault less.
   - A backup from before a clockless write's first contact is restored (606654). The mirror is a wipe, a write and a restart.
-  - Both writes are from lost disks, and the later one was stamped on an undated or paused mesh clock (700948, 710262).
+  - Both writes are from lost disks, and the later one was stamped on an undated or paused mesh clock (700948, 710262, 740087).
 
   A disk id in each text cell would decide the first. It changes the stored format, and was not tried.
 - **A gap timeout can end in the seconds after a heal,** or while the holder restarts too often to send (606302, 618306, 511661). The reader has then heard nothing new.
   The message follows, marked late. The checker still counts it, because the holder is connected at that instant.
+- **After three lost disks** of one sender, a reader got one reset notice for two forks, and the checker counts the overtaken message as reordered (720063). It was marked.
 - **An owner that has lost its disk** shows whichever of its old cells a neighbour returns first, until a later one arrives (29 s in a live audit).
   We tried listing it as `last_known` for the catch-up time. That is over 120 s, so the owner missed the promise of convergence, and we undid it.
 - **A mistyped recipient** is accepted while a walk-in is unidentified, and stays `pending` until the ring evicts it. Ending it earlier would also end a message to a real

@@ -12,8 +12,8 @@ deterministic for a seed and a commit, so each failure is replayed on one machin
 
 ## The answer
 
-Neither condition holds. On 14 machines of 8 cores, in about an hour, the last search of 10,150 `tiny` seeds had 31 with a wrong answer
-([results](../docs/fault-search.md#results)). Of the 36 reference runs, none has a safety violation or a late gone report, and the three of `churn` have
+Neither condition holds. On 14 machines of 8 cores, in about an hour, the last search of 10,150 `tiny` seeds had 31 with a wrong answer.
+ Of the 36 reference runs, none has a safety violation or a late gone report, and the three of `churn` have
 1, 5 and 8 false ones. An earlier version had 24 on `implosion`, so that scenario is near the limit too.
 
 On 1,000 seeds of the default size classes, the previous protocol failed 129 and gave 4 wrong answers. The new one, before its last fixes, failed 129 and gave 11.
@@ -24,10 +24,10 @@ One more seed, 310007, raised `NodeUnavailableError` [in a fault script](bug-sig
 | Finding | Cause | State |
 |---|---|---|
 | Late gone reports of walk-ins | The timeout started when the reader learned the name | Fixed |
-| False gone reports after a restart | Repair brought an old shutdown notice before the evidence of the next boot | Fixed, unless the notice is under 120 s old |
-| `message_expired_early` | The checker did not count messages that wait for a key as part of the ring | Fixed in the checker. Seed 506530 was not traced |
+| False gone reports after a restart | Repair brought an old shutdown notice before the evidence of the next boot | Fixed |
+| `message_expired_early` | The checker did not count messages that wait for a key as part of the ring | Fixed in the checker |
 | False gone reports in large meshes | A weak reader's evidence is over 8 minutes old when it leaves or returns | Open. Sending sets at a lower age gave 5 and 17 on `churn` against 1 and 5, and slower positions |
-| `later_write_displaced`, `acknowledged_write_lost`, `old_session_preferred` | Writes without a wall clock, or within a second of each other, around a lost disk | [Partly fixed](core.md#what-failed) |
-| `version_regression` | In the one traced seed, the owner and the reader had both lost their disks | [Open](core.md#open) |
-| `avoidable_gap_notice` | In the one traced seed, the timeout ended 3 s after a heal | Open |
-| `loss_without_gap_notice` | Both inspected seeds follow a lost disk of the sender | Open |
+| `later_write_displaced`, `acknowledged_write_lost`, `old_session_preferred` | Writes without a wall clock, or within a second of each other, around a lost disk | [Partly fixed](core.md#open) |
+| `version_regression` | A wiped owner's lack of a cell vouched for an old version | [Fixed](core.md#the-second-round-of-tracing) |
+| `avoidable_gap_notice` | Three causes in the rules of waiting, and timeouts that end seconds after a heal | The three are fixed; the last is [open](core.md#open) |
+| `loss_without_gap_notice` | Twice the checker missed that a message without a body was destroyed. Otherwise repair or a gap timeout had not ended with the run | The checker is fixed. Slow repair is open |

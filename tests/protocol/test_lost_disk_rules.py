@@ -8,6 +8,7 @@ from cellmesh.protocol.values import RING_SIZE
 
 HOUR_S = 3600
 GAP_TIMEOUT_S = 480
+OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/core.md#open")
 
 
 def write_version(owner, kind, index):
@@ -113,25 +114,14 @@ def test_request_of_a_session_gets_no_message_of_a_sibling_branch(ana, ben, cho)
     assert list_answers(ben, cho, ana) == missing
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/core.md#open")
+@OPEN_BUG
 def test_wiped_owner_shows_no_earlier_status_before_the_later_one_returns(ana):
     earlier, _ = (write_version(ana, STATUS, index) for index in range(2))
     ana.wipe().merge_records(earlier)
     assert STATUS not in ana.view_owner(ana).cells
 
 
-@pytest.mark.parametrize(
-    "is_clock_stepped",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/core.md#open"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_clock_stepped", [False, pytest.param(True, marks=OPEN_BUG)])
 def test_later_status_wins_if_a_disk_with_a_wrong_wall_clock_had_no_contact(
     ana, ben, is_clock_stepped
 ):
@@ -168,3 +158,25 @@ def test_notice_precedes_a_message_that_follows_only_part_of_a_lost_disk(ana, be
     ana.restart(snapshot).merge_records(first, recovered)
     assert ben.deliver_records(ana.send_message("#all", "later")) == ["reset", "later"]
     assert ben.deliver_records(lost) == ["lost (order unknown)"]
+
+
+@OPEN_BUG
+def test_restored_status_without_a_clock_or_contact_yields_to_its_successor(ana, ben):
+    ana.wall_clock_error_s = None
+    write_version(ana.wipe(), STATUS, 0)
+    snapshot = ana.take_snapshot()
+    ana.synchronize_clocks(ben)
+    later = write_version(ana, STATUS, 1)
+    ben.receive_all(ana)
+    ben.receive_all(ana.restart(snapshot))
+    assert ben.get_cell(ana, STATUS).value == later.value
+
+
+@OPEN_BUG
+def test_later_status_of_two_lost_disks_wins_although_its_mesh_had_no_clock(ana, ben):
+    earlier = write_version(ana, STATUS, 0)
+    ana.wall_clock_error_s = None
+    later = write_version(ana.wipe(), STATUS, 1)
+    ana.wipe().synchronize_clocks(ben)
+    ana.merge_records(later, earlier)
+    assert ana.get_cell(ana, STATUS).value == later.value

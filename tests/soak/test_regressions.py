@@ -532,3 +532,19 @@ def test_text_from_the_next_boot_does_not_complete_a_shutdown_notice(start_mesh,
     is_restarted = True
     mesh.wait_until(lambda: not mesh.get_owner("ridge", "ana").is_last_write_missing, 30, 0.1)
     assert mesh.get_owner("ridge", "ana").state is not OwnerState.GONE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/core.md#open")
+def test_no_gap_notice_if_the_holder_starts_just_before_the_timeout(start_mesh):
+    def block_reader():
+        mesh = start_mesh(duration_s=1800)
+        open_stream(mesh)
+        send_through_lost_holder(mesh, "lost")
+        send_later_message_and_crash(mesh)
+        return mesh
+
+    reference, mesh = block_reader(), block_reader()
+    reference.wait_until(lambda: reference.read_inbox("ben"), 480, 0.5)
+    mesh.advance_to(reference.now_us - 1_000_000)
+    mesh.apply_action("start", ["cho"])
+    assert mesh.finish().violations == []
