@@ -146,6 +146,8 @@ def test_confirmed_order_lists_the_missing_radios(browser, stub_node):
         expect(page.locator("#details-name")).to_have_text("ben")
         stub_node.set_message_state(0, "delivered", confirmation=Confirmation(2, 2, ()))
         expect(row).to_contain_text(re.compile("✓ Confirmed by 2 of 2$"))
+        page.get_by_label("Show messages").select_option("Your orders")
+        expect(page.locator("#message-list p")).to_have_text(["Evacuate now"])
         entries = page.request.get(page.url + "api/messages").json()["entries"]
         assert [entry["text"] for entry in entries] == ["Routine", "Evacuate now"]
 

@@ -4,6 +4,7 @@ export const GENERAL_LABELS = {
   all: "All messages",
   direct: "Direct messages",
   notices: "Notices",
+  orders: "Your orders",
 };
 
 export const isChannel = (name) => name.startsWith("#");
@@ -38,6 +39,7 @@ export function listOtherChannels(radios) {
 export function createEntryFilter(id, radios) {
   if (id === "all") return () => true;
   if (id === "notices") return isNotice;
+  if (id === "orders") return (entry) => Boolean(entry.confirmation);
   if (id === "direct") return (entry) => !isChannel(entry.recipient);
   if (isRadioConversation(id)) {
     return (entry) => !isChannel(entry.recipient) && getPeerName(entry) === getRecipient(id);
