@@ -37,7 +37,12 @@ ADDED_MESSAGE_FIELDS = {
     "is_late": False,
     "is_order_unknown": False,
 }
-ADDED_SENT_MESSAGE_FIELDS = {"is_expired": False, "idempotency_key": None}
+ADDED_SENT_MESSAGE_FIELDS = {
+    "is_expired": False,
+    "urgent": False,
+    "confirmation": None,
+    "idempotency_key": None,
+}
 
 
 @pytest.fixture(params=ARCHIVE_PATHS, ids=lambda path: path.name.removesuffix(".tar.xz"))
