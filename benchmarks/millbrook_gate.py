@@ -1,14 +1,13 @@
 """Exit with status 1 if a headline figure of a shortened `millbrook` is a fifth above its baseline.
 
 The figures are in simulated time. Each is a mean over seeds, because one seed's message tail is
-noisy. The period starts after the cold start, and includes the message burst.
+noisy. The run includes the cold start and the message burst.
 """
 
 import statistics
 import sys
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import replace
 from pathlib import Path
 
 from cellmesh.scenario.editing import truncate_scenario
@@ -17,7 +16,6 @@ from cellmesh.simulation.runner import run_scenario
 from cellmesh.simulation.setup import RunSetup
 
 SEEDS = (1, 2, 3)
-WARMUP_S = 1500
 DURATION_S = 3000
 MAX_RATIO = 1.2
 BASELINES_S = {("message_delay_s", "p99"): 50, ("position_staleness_s", "p95"): 332}
@@ -25,7 +23,6 @@ BASELINES_S = {("message_delay_s", "p99"): 50, ("position_staleness_s", "p95"): 
 
 def run_seed(seed):
     scenario = truncate_scenario(load_scenario("millbrook").replace_seed(seed), DURATION_S)
-    scenario = replace(scenario, settings=replace(scenario.settings, warmup_s=WARMUP_S))
     with tempfile.TemporaryDirectory() as directory:
         return run_scenario(RunSetup(scenario), Path(directory) / "run").summary
 

@@ -18,6 +18,7 @@ from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame, Framer, OutgoingFrame
 from cellmesh.protocol.sync.liveness import Liveness
 from cellmesh.protocol.sync.offers import SETTLE_ROUNDS, Offers
+from cellmesh.protocol.sync.queue import FRONT_EXPOSURE
 from cellmesh.protocol.sync.reception import RecordReceiver
 from cellmesh.protocol.sync.relay import Relay
 from cellmesh.protocol.sync.repair import Reception, Repair
@@ -46,6 +47,7 @@ MAX_LISTEN_LAPS = 4  # For a clock, by a node that receives frames which it cann
 DEPENDENT_EXPOSURE = 0.01  # Of a repeater's turn, at a radio whose child hears no repeater well.
 FULL_DEMAND_MARGIN_DB = 25  # A relay that hears a radio this well answers it whatever others do.
 URGENT_RELAY_COUNT = 5  # If all relays in range were at the front, so many would send at once.
+FIRST_RELAY_PROBABILITY = 0.6  # In a storm, one or two relays capture a frame.
 BEACON_RELAY_COUNT = 1.5  # A node hears about this many beacons in a lap,
 MIN_BEACON_PROBABILITY = 0.1  # and one from each relay within a neighbour timeout.
 
@@ -407,6 +409,8 @@ class Gossip:
                 return
         elif activity is Activity.URGENT_TURN:
             probability = URGENT_RELAY_COUNT / (1 + self._offers.relay_count)
+            if self.relay and not self.relay.queue.get_urgent_exposure():
+                probability = FIRST_RELAY_PROBABILITY
             if self.relay and self._needs_urgent_turn() and context.rng.random() < probability:
                 frame = self._framer.create_frame(slot)
                 self.relay.add_urgent_records(frame.body, now_us)
@@ -563,7 +567,7 @@ class Gossip:
         return (
             relay is not None
             and self._liveness.has_many_repeaters
-            and relay.queue.has_new_urgent_item()
+            and relay.queue.get_urgent_exposure() < FRONT_EXPOSURE
         )
 
     def _build_window(self, slot: int, now_us: int) -> OutgoingFrame | None:

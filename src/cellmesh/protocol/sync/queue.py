@@ -5,11 +5,12 @@ overheard one. A pushed item is due until its exposure reaches a limit. An answe
 has had as much exposure as the request demanded.
 """
 
+import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 from cellmesh.protocol.access.slots import SlotGrid
-from cellmesh.protocol.core.records import Key, Message, Record, is_urgent
+from cellmesh.protocol.core.records import Key, Message, Receipt, Record, is_urgent
 
 PATH_SEND_COUNT = 14
 MIN_PATH_RETRY_COUNT = 2
@@ -132,11 +133,10 @@ class GossipQueue:
             and self._is_lacked_by_peer(item)
         ]
 
-    def has_new_urgent_item(self) -> bool:
-        """Return whether this relay is at the front of an urgent record's spread."""
-        return any(
-            item.is_urgent and item.exposure < FRONT_EXPOSURE for item in self._items.values()
-        )
+    def get_urgent_exposure(self) -> float:
+        """Return the least exposure of an urgent item, or infinity."""
+        exposures = (item.exposure for item in self._items.values() if item.is_urgent)
+        return min(exposures, default=math.inf)
 
     def has_urgent_successor(self, record: Record) -> bool:
         return isinstance(record, Message) and any(
@@ -177,7 +177,7 @@ class GossipQueue:
                 or (is_awaiting_relay and waited_us < self._retry_timeout_us)
             ):
                 del self._items[key]
-            elif now_us < item.fresh_until_us:
+            elif now_us < item.fresh_until_us or (is_at_front and self.has_parallel_paths()):
                 fresh_items.append(item)
             else:
                 other_items.append(item)
@@ -185,6 +185,7 @@ class GossipQueue:
             key=lambda item: (
                 not (item.is_lost or item.offset),
                 item.is_repeat,
+                isinstance(item.record, Receipt) and self.has_parallel_paths(),
                 item.exposure >= FRONT_EXPOSURE and self.has_parallel_paths(),
                 item.exposure - item.limit,
             )
