@@ -32,6 +32,7 @@ from cellmesh.protocol.sync.queue import FRESH_ROUNDS, URGENT_EXPOSURE, GossipQu
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
 from cellmesh.protocol.sync.summaries import RECENT_AGE_US
+from cellmesh.protocol.sync.urgency import list_predecessors
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     ALL_TOPIC,
@@ -97,6 +98,7 @@ class Relay:
         self._end_repeats_us: dict[Cell, int] = {}
         self._turn_bits = 8 * grid.sizes_bytes[SlotKind.TURN]
         self._answer_budget_bits = ANSWER_CAPACITY_TURNS * self._turn_bits
+        self._relay_count = 0  # The others that this one hears.
         self._unsent_message_count = 0  # Those that the last turn left.
         self.queue = GossipQueue(grid)
         self.acknowledgements = PendingAcknowledgements(state.store)
@@ -112,7 +114,7 @@ class Relay:
     def set_peers(self, peers: set[int], relay_count: int, radio_count: int, now_us: int) -> None:
         """On a single path, a repeater that is a peer for the first time may lack every site."""
         self.queue.set_peers(peers, relay_count, radio_count)
-        self._liveness.relay_count = relay_count
+        self._relay_count = relay_count
         self.rows.is_single_path = not self.queue.has_parallel_paths()
         if self.rows.is_single_path and peers & self._unmet_repeaters:
             for site in filter(None, self._state.store.cells[SITE]):
@@ -188,7 +190,7 @@ class Relay:
             # If this relay was running when it was made, its readers probably lack it too.
             limit = TRANSIT_EXPOSURE if created_us > self._start_us else OLD_EXPOSURE
         elif is_urgent(record):
-            for each in self._list_predecessors(record, now_us):
+            for each in list_predecessors(store, record, now_us):
                 queue.push_record(each, URGENT_EXPOSURE, now_us, now_us, has_priority=True)
             limit = URGENT_EXPOSURE
         # An earlier message may arrive after the urgent one, whose readers then wait for it.
@@ -296,7 +298,7 @@ class Relay:
         topics = self._list_topics(now_us)
         repair.summarizer.add_recent_summary(body, topics, now_us)
         repair.summarizer.add_summaries(body, topics, summary_count, min_score, now_us)
-        if rng.random() * (1 + self._liveness.relay_count) < (1 if is_idle else 0.25):
+        if rng.random() * (1 + self._relay_count) < (1 if is_idle else 0.25):
             repair.add_sweep(body, min(due_bits, int(body.free_bits * (1 - REQUEST_SHARE))))
         if not are_answers_first:
             self._add_answers(body, classes, due_bits)
@@ -350,18 +352,6 @@ class Relay:
         return (
             TRANSIT_EXPOSURE if is_transit and self.queue.has_parallel_paths() else MESSAGE_EXPOSURE
         )
-
-    def _list_predecessors(self, record: Record, now_us: int) -> list[Message]:
-        """Return the recent messages that the readers of `record` must have first."""
-        store, messages = self._state.store, []
-        while isinstance(record, Message) and record.links:
-            previous = store.rings[record.owner].get(record.links[0])
-            if previous is None or store.get_created_us(previous) < now_us - RECENT_AGE_US:
-                break
-            if previous.body is not None and not store.has_receipt(previous):
-                messages.append(previous)
-            record = previous
-        return messages
 
     def _repeat_ends(self, now_us: int) -> None:
         store = self._state.store
