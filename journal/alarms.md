@@ -22,13 +22,19 @@ acknowledges it. The cost is a second alarm if the owner's node gives the same w
 A dismissal ends when the radio is heard after it. Otherwise a click during the node's own restart, when every radio is "catching up",
 would hide a live emergency for good.
 
+## Status changes
+
+The first version compared each radio's newest status with the log. A poll that overtook the stream then hid the changes between.
+The stream now records them in order, and a poll records only what two polls in a row have shown.
+
 ## The page
 
 - The siren is a looping audio buffer, since a browser throttles a background tab's timers.
 - The first hint about blocked sound was in the header. On a phone it added a row, and its removal at the first tap moved
   **Acknowledge** under the finger. It now floats.
 - A confirmed order to 600 radios changes up to 600 times, each with the missing names. The gateway keeps only the newest entry,
-  or each page load would fetch them all.
+  or each page load would fetch them all. Syncing each update to disk held the thread that raises alarms for 10.7 s over 987
+  updates; syncing only changes of state takes 0.4 s.
 
 ## Meshtastic
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from cellmesh.cli.main import main
-from cellmesh.client.model import LateCells
+from cellmesh.client.model import Cell, LateCells, Version
 from cellmesh.errors import InputError
 from cellmesh.gateways.web.incident.log import IncidentLog
 from cellmesh.gateways.web.incident.store import Event, Fix, IncidentStore
@@ -88,6 +88,19 @@ def test_dismissed_emergency_returns_only_when_its_radio_is_heard(log):
     assert list_alarms(log) == []
     record_view(log, replace(view, last_heard_s=0))
     assert list_alarms(log) == [("help", True, True)]
+
+
+def test_poll_ahead_of_the_stream_hides_no_status(log):
+    texts = ["need help", "all clear", "resting"]
+    views = [replace(ANA, status=Cell(text, Version(1, 7, n), 0)) for n, text in enumerate(texts)]
+    record_view(log, ANA)
+    record_view(log, views[1])
+    for view in views[:2]:
+        record_view(log, view, is_streamed=True)
+    for _ in range(2):  # The stream omits this change, as after a disconnection.
+        record_view(log, views[2])
+    record_view(log, views[0], is_streamed=True)
+    assert [event.text for event in log.list_events()] == texts
 
 
 def test_alarms_work_while_the_file_is_unwritable_and_are_stored_afterwards(log):

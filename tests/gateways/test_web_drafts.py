@@ -160,7 +160,7 @@ def test_arrow_keys_in_the_menu_mark_nothing_as_read(page, stub_node):
     expect_texts(page, ["MAYDAY"])
     menu = page.get_by_label("Show messages")
     menu.focus()
-    for expected in ("direct", "notices", "@ana", "#all"):
+    for expected in ("direct", "notices", "orders", "@ana", "#all"):
         page.keyboard.press("ArrowDown")
         expect(menu).to_have_value(expected)
     assert page.title() == "(1, 1 direct) base · cellmesh"

@@ -11,7 +11,7 @@ from typing import Any
 from msgspec import Struct
 from msgspec.structs import replace
 
-from cellmesh.client.model import Cell, Emergency, InboxMessage, LateCells, NodeView
+from cellmesh.client.model import Cell, Emergency, InboxMessage, LateCells, NodeView, Version
 from cellmesh.errors import InputError
 from cellmesh.gateways.presentation import get_emergency_cell, get_emergency_key
 from cellmesh.gateways.web.incident.store import Event, EventKind, Fix, IncidentStore
@@ -47,6 +47,7 @@ class IncidentLog:
         self._open_alarms: dict[str, Event] = {}
         self._current_keys: dict[tuple[str, str], str] = {}  # By radio name and subject.
         self._readable_keys: set[str] = set()
+        self._polled_statuses: dict[str, str | None] = {}  # By radio name.
         self._revision = ""
         try:
             events = store.read_events()
@@ -124,10 +125,11 @@ class IncidentLog:
             if emergency := get_emergency_cell(view):
                 is_vouched = convert_age is not None and emergency is view.emergency
                 self._record_emergency(sighting, emergency, get_write_time(emergency), is_vouched)
-            is_same_status = status is not None and status.version == sighting.status_version
-            self._record_status(sighting, get_write_time(status) if is_same_status else None)
             if convert_age is None:
+                self._record_streamed_status(sighting, status)
                 return
+            is_same_status = status is not None and status.version == sighting.status_version
+            self._record_polled_status(sighting, get_write_time(status) if is_same_status else None)
             self._record_presence(sighting)
             if position is not None and position.version == sighting.position_version:
                 self._record_fix(sighting, get_write_time(position))
@@ -140,7 +142,7 @@ class IncidentLog:
         self, sighting: Sighting, cell: Cell[Emergency], written_at: float | None, is_vouched: bool
     ) -> None:
         """Each version of the cell is one event. `is_vouched`: it is readable at present."""
-        now, version = time.time(), (cell.version.epoch, cell.version.sequence)
+        now, version = time.time(), _get_order(cell.version)
         key = get_emergency_key(sighting.address, cell)
         kind: EventKind = "emergency" if cell.value.active else "emergency_cleared"
         event = self._events.get(key) or Event(
@@ -157,10 +159,23 @@ class IncidentLog:
             event = replace(event, acknowledged_at=None, dismissed_at=None)
         self._put_event(replace(event, written_at=event.written_at or written_at))
 
-    def _record_status(self, sighting: Sighting, written_at: float | None) -> None:
+    def _record_streamed_status(self, sighting: Sighting, cell: Cell[str] | None) -> None:
         current = self._get_current_event(sighting.name, "status")
-        if sighting.status is not None and sighting.status != (current.text if current else ""):
-            self._add_radio_event("status", sighting, sighting.status, written_at)
+        if cell is None or cell.value == (current.text if current else ""):
+            return
+        if current is None or _get_order(cell.version) > current.version:
+            self._add_radio_event("status", sighting, cell.value, None, cell.version)
+
+    def _record_polled_status(self, sighting: Sighting, written_at: float | None) -> None:
+        """A change waits for a second poll: the stream's buffer may hold the changes before it."""
+        current = self._get_current_event(sighting.name, "status")
+        previous_status = self._polled_statuses.get(sighting.name, sighting.status)
+        self._polled_statuses[sighting.name] = status = sighting.status
+        if status is not None and status != (current.text if current else ""):
+            if status == previous_status:
+                self._add_radio_event(
+                    "status", sighting, status, written_at, sighting.status_version
+                )
         elif current and current.written_at is None and written_at is not None:
             self._put_event(replace(current, written_at=min(written_at, current.seen_at)))
 
@@ -183,10 +198,15 @@ class IncidentLog:
             self.store.add_fix(fix)
 
     def _add_radio_event(
-        self, kind: EventKind, sighting: Sighting, text: str, written_at: float | None
+        self,
+        kind: EventKind,
+        sighting: Sighting,
+        text: str,
+        written_at: float | None,
+        version: Version | None = None,
     ) -> None:
         fields = (sighting.name, time.time(), text, written_at, sighting.position)
-        self._put_event(Event(secrets.token_hex(8), kind, *fields))
+        self._put_event(Event(secrets.token_hex(8), kind, *fields, _get_order(version)))
 
     def _get_current_event(self, name: str, subject: str) -> Event | None:
         return self._events.get(self._current_keys.get((name, subject), ""))
@@ -214,3 +234,7 @@ class IncidentLog:
         else:
             self._open_alarms.pop(event.key, None)
         self._revision = secrets.token_hex(8)
+
+
+def _get_order(version: Version | None) -> tuple[int, int]:
+    return (version.epoch, version.sequence) if version else (0, 0)
