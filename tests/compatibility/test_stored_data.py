@@ -29,12 +29,20 @@ RELEASE_PATHS = [
 CELL_NAMES = ("display_name", "position", "telemetry", "status")
 # How the fields that a fixture's version did not have must read.
 ADDED_MESSAGE_FIELDS = {
+    "urgent": False,
+    "confirm": False,
+    "position": None,
     "sent_at": None,
     "delay_s": None,
     "is_late": False,
     "is_order_unknown": False,
 }
-ADDED_SENT_MESSAGE_FIELDS = {"is_expired": False, "idempotency_key": None}
+ADDED_SENT_MESSAGE_FIELDS = {
+    "is_expired": False,
+    "urgent": False,
+    "confirmation": None,
+    "idempotency_key": None,
+}
 
 
 @pytest.fixture(params=ARCHIVE_PATHS, ids=lambda path: path.name.removesuffix(".tar.xz"))

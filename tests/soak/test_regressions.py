@@ -265,9 +265,10 @@ def test_message_follows_those_that_its_wiped_sender_has_since_heard_of(start_me
     assert read_texts(mesh, "cho") == ["first", "last"]
 
 
+@pytest.mark.parametrize("is_relayed", [True, False])
 @pytest.mark.parametrize("disk_action", ["wipe", "restore"])
 def test_message_from_a_lost_disk_is_not_silently_overtaken_at_a_returning_reader(
-    start_mesh, disk_action
+    start_mesh, disk_action, is_relayed
 ):
     mesh = start_mesh()
     mesh.apply_action("snapshot", ["ana"])
@@ -281,10 +282,11 @@ def test_message_from_a_lost_disk_is_not_silently_overtaken_at_a_returning_reade
     restart_node(mesh, "ana", disk_action)
     mesh.send_message("ana", "cho", "second")
     mesh.advance(30)
-    mesh.set_link_blocked("ana", "cho", True)  # So a node on the path of "second" holds "first".
+    if is_relayed:  # Then a node on the path of "second" holds "first".
+        mesh.set_link_blocked("ana", "cho", True)
     mesh.apply_action("heal")
     mesh.wait_until(lambda: len(read_texts(mesh, "cho")) == 2, 120)
-    assert_ordered_or_announced(mesh, "cho")
+    assert_ordered_or_announced(mesh, "cho", is_fork_visible=is_relayed)
 
 
 def test_message_from_a_lost_disk_is_not_silently_overtaken_without_a_relay(start_mesh):
@@ -532,3 +534,19 @@ def test_text_from_the_next_boot_does_not_complete_a_shutdown_notice(start_mesh,
     is_restarted = True
     mesh.wait_until(lambda: not mesh.get_owner("ridge", "ana").is_last_write_missing, 30, 0.1)
     assert mesh.get_owner("ridge", "ana").state is not OwnerState.GONE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/core.md#open")
+def test_no_gap_notice_if_the_holder_starts_just_before_the_timeout(start_mesh):
+    def block_reader():
+        mesh = start_mesh(duration_s=1800)
+        open_stream(mesh)
+        send_through_lost_holder(mesh, "lost")
+        send_later_message_and_crash(mesh)
+        return mesh
+
+    reference, mesh = block_reader(), block_reader()
+    reference.wait_until(lambda: reference.read_inbox("ben"), 480, 0.5)
+    mesh.advance_to(reference.now_us - 1_000_000)
+    mesh.apply_action("start", ["cho"])
+    assert mesh.finish().violations == []

@@ -17,6 +17,7 @@ MAX_UNECHOED_COUNT = 3  # At a capture rate of 80%, under 1% of the owners lose 
 MIN_RETRY_ROW_COUNT = 100  # With fewer in a lap's turns, a captured report may have had no echo.
 FULL_ROW_GROUP_SIZE = 16  # So many successive owners share the cycle of their full rows.
 FIRST_SET_US = (MAX_AGE_STEPS + 2) * LIVENESS_STEP_US  # In a cold start, most echoes come by then.
+SPREAD_US = 2 * LIVENESS_STEP_US
 IDLE_TIMEOUT_US = TICK_US + TICK_US // 4  # Without a fix for this long, the client has stopped.
 
 
@@ -32,7 +33,7 @@ class Reporter:
         self._heartbeat_tick_count = round(interval_us / TICK_US + 0.5)
         self._echoed_tick = -1
         self._omitted_tick = -1  # Of the newest liveness set that has omitted this owner.
-        self.has_many_relays = False  # Their turns may have no room for echoes.
+        self.has_many_repeaters = False  # Their turns may have no room for echoes.
         self._propagated_tick = -1  # The same, without the echoes that may not have left this area.
         self._predecessor_reports: dict[int, tuple[Row, int]] = {}
         self._echoed_position: Cell | None = None
@@ -81,17 +82,21 @@ class Reporter:
 
     def is_omitted(self, now_us: int) -> bool:
         """Return whether the sets of many relays show that a whole report was lost."""
-        return self.has_many_relays and self.count_unheard_cycles(now_us) >= 1
+        return self.has_many_repeaters and self.count_unheard_cycles(now_us) >= 1
 
     def is_expiring(self, now_us: int) -> bool:
-        """Return whether half of the gone timeout has passed without an echo."""
-        is_overdue = GONE_TIMEOUT_US // 2 < self.get_unheard_us(now_us) < GONE_TIMEOUT_US
+        """Return whether half of the gone timeout has passed without an echo.
+
+        Among many repeaters, it also takes a set, and new evidence needs longer to spread.
+        """
+        limit_us = GONE_TIMEOUT_US // 2 - SPREAD_US * self.has_many_repeaters
+        is_overdue = limit_us < self.get_unheard_us(now_us) < GONE_TIMEOUT_US
         return is_overdue and now_us > FIRST_SET_US
 
     def needs_retry(self) -> bool:
         """Return whether the last report seems lost. Lost telemetry first waits for a cycle."""
         row = self.unechoed_row
-        if self.has_many_relays and self._cycle_row_count < MIN_RETRY_ROW_COUNT:
+        if self.has_many_repeaters and self._cycle_row_count < MIN_RETRY_ROW_COUNT:
             return False
         return row is not None and (
             row.tick > self._echoed_tick + 1
@@ -179,7 +184,7 @@ class Reporter:
     def _count_unheard_ticks(self, now_us: int) -> int:
         """Among many relays, a missing echo may mean overload, so only a set proves a loss."""
         tick = self._state.get_row(self._address, Form.HEARTBEAT, now_us).tick
-        if self.has_many_relays:
+        if self.has_many_repeaters:
             tick = min(tick, self._omitted_tick + SAFE_AGE_STEPS * LIVENESS_STEP_US // TICK_US)
         return max(0, tick - self._echoed_tick)
 
