@@ -18,6 +18,7 @@ BUSY_ROUNDS = 10  # The frames heard in this many windows measure the load.
 BUSY_WEIGHT = 0.1  # Three such frames halve a retry's probability.
 BACKLOG_ROUNDS = 20  # The grants of this many rounds measure how many senders wait.
 CONGESTED_SHARE = 0.15  # Of those rounds.
+MAX_PERSISTENCE = 0.5
 CONGESTED_PROBABILITY = 0.12
 GRANT_ROUNDS = 2  # A node defers for this long after a grant, in case it misses the next one.
 
@@ -65,6 +66,7 @@ class WindowBackoff:
         self._own_round = self._granted_round = -GRANT_ROUNDS
         self._busy_rounds: deque[int] = deque(maxlen=BUSY_ROUNDS)
         self._granted_rounds: deque[int] = deque(maxlen=BACKLOG_ROUNDS)
+        self._attempt_round = 0
 
     def get_probability(self, slot: int, is_fresh: bool) -> float:
         """A first attempt after a pause is `is_fresh`, and defers to no grant."""
@@ -73,8 +75,12 @@ class WindowBackoff:
             return 1.0
         is_reserved = round_number < self._granted_round + GRANT_ROUNDS
         probability = self._compute_retry_probability(slot)
-        if self.attempt_count and self.is_congested(slot):  # The turns are the bottleneck.
-            probability = min(probability, CONGESTED_PROBABILITY)
+        if self.attempt_count and self.is_congested(slot):
+            is_echo_due = round_number > self._attempt_round + ECHO_ROUNDS - self.attempt_count
+            persistence = MAX_PERSISTENCE * (1 - self._get_granted_share(slot)) ** 2
+            if self._repeat_count > 1:  # The turns are the bottleneck, and cannot echo more.
+                probability = min(probability, CONGESTED_PROBABILITY)
+            probability = max(probability, persistence) * (is_echo_due or self._repeat_count < 1)
         return probability * (1 - is_reserved / self._grid.lane_count)
 
     def is_congested(self, slot: int) -> bool:
@@ -106,6 +112,7 @@ class WindowBackoff:
     def note_attempt(self, part_count: int, slot: int) -> None:
         """No relay answers before it has all of an entry's `part_count` fragments."""
         self.attempt_count += 1
+        self._attempt_round = self._grid.count_slots(SlotKind.WINDOW, slot)
         self._repeat_count += 1 / part_count
         if self.attempt_count >= ECHO_ROUNDS:
             self._probability = max(self._min_probability, self._probability * BACKOFF_FACTOR)

@@ -24,7 +24,7 @@ WINDOW_SIZE_BYTES = 49  # Holds about nineteen in twenty field messages whole.
 TURN_COUNT = 3
 MIN_TURN_SIZE_BYTES = 110  # Below this, the preamble and the headers take over a third of a turn.
 TURN_BASE_SIZE_BYTES = 58
-OWNER_SIZE_BYTES = 0.133  # Of each turn, since messages and rows grow with the roster.
+OWNER_SIZE_BYTES = 0.116  # Of each turn, since messages and rows grow with the roster.
 # Turn counts and sizes for a mesh whose cycle is too long for promise 4 only with the usual turns.
 SHORT_TURNS = ((2, 110), (2, 88))
 MAX_FRESH_CYCLE_US = 29_000_000  # Two cycles, for one lost report, then fit into 60 s.
