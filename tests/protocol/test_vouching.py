@@ -77,7 +77,6 @@ def test_expiring_radio_sends_evidence_although_the_windows_are_busy(start_mesh,
     owner, window_times_us = mesh.get_index(wait_for_non_relay(mesh, names)), []
     monkeypatch.setattr(Window, "are_windows_idle", lambda *_: False)
     monkeypatch.setattr(Uplink, "_is_window_free", lambda *_: False)
-    monkeypatch.setattr(Uplink, "note_exceptions", lambda *_: None)  # As among many stale owners.
 
     def record_and_drop_frame(frame, grid):
         if frame.origin.sender == owner and grid.get_kind(frame.slot) is SlotKind.WINDOW:

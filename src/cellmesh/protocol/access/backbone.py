@@ -23,13 +23,12 @@ MAX_COST = 1000  # Ends a count to infinity, and allows 100 hops between radios.
 ROOT_TIMEOUT_LAPS = 12  # A neighbour timeout, and half as long again to find another parent.
 ROOT_SPREAD_LAPS = 6  # A new root crosses a mesh of repeaters in this time.
 RECRUIT_LAPS = 2  # A recruited radio has had its first turn by then.
-RECRUIT_FAILURE_COUNT = 2  # Added if it has not. Each counts as 1 dB below a good margin.
 SILENT_PARENT_LAPS = 3  # A link that loses 20% of the turns is silent for so long once in 125.
 INTERFERENCE_DB_PER_CYCLE = 6  # The capture threshold: an unechoed report was that much too weak.
 MAX_INTERFERENCE_DB = 12  # A link that is still good then does not fail for its margin.
 INTERFERENCE_DECAY = 0.98  # In each review. It halves in two leases.
-FULL_POWER_MARGIN_DB = 22
-MAX_BACKOFF_DB = 12
+FULL_POWER_MARGIN_DB = 22  # Half of any further margin is given up,
+MAX_BACKOFF_DB = 12  # up to this.
 BOOT_LAPS = 5  # An empty bucket has paid for two short turns and a whole one by then.
 LEASE_LAPS = 12  # Until a recruited radio announces its resignation: one root timeout.
 BACKLOG_LEASE_LAPS = 3  # The same for a radio that relays only for its own backlog.
@@ -53,7 +52,6 @@ class Backbone:
         self._advertised_route: Route | None = None
         self._advertised_us = DISTANT_PAST_US
         self._recruiting_us = DISTANT_PAST_US  # The last advertisement outside a turn.
-        self._recruited_parent: Neighbour | None = None  # Named then, and not heard in a turn yet.
         self._offer_addresses: set[int] = set()  # Neighbours to which this node can offer a route.
         self._interference_db = 0.0  # Estimated, at the relays, above their sensitivity.
         self._is_unheard = False  # Two reports or more have had no echo.
@@ -102,24 +100,6 @@ class Backbone:
         """Return whether this radio, which hears no node, has looked for one in the last lap."""
         is_recent = now_us < self._recruiting_us + self._grid.turn_interval_us
         return is_recent and not self._context.is_repeater and self.get_parent() is None
-
-    def review_recruitment(self, is_cut_off: bool, now_us: int) -> None:
-        """Count a failure if the named parent has taken no turn.
-
-        The routes of radios that do not relay are as old as their last offers. A node that hears no
-        relay drops them, and so becomes a root, which chooses among all neighbours by their margin.
-        """
-        parent = self._recruited_parent
-        if (
-            parent is None
-            or now_us < self._recruiting_us + RECRUIT_LAPS * self._grid.turn_interval_us
-        ):
-            return
-        self._recruited_parent = None
-        if not self._is_relaying(parent, now_us):
-            parent.failure_count += RECRUIT_FAILURE_COUNT
-            for neighbour in self._neighbours.values() if is_cut_off else ():
-                neighbour.route = None
 
     def estimate_interference(self, unheard_cycle_count: float) -> None:
         """Raise the margin that all links need. A report without an echo has failed at every relay.
@@ -199,7 +179,6 @@ class Backbone:
         return (
             (parent is not None or self._is_root)
             and now_us >= self._recruiting_us + RECRUIT_LAPS * self._grid.turn_interval_us
-            and self._recruited_parent is None
             and (
                 parent is None
                 or not self._is_relaying(parent, now_us)
@@ -216,7 +195,6 @@ class Backbone:
         """A radio's turn recruits nobody if it collides with that of a relay hidden from it."""
         if not is_turn or self._context.is_repeater:
             self._recruiting_us = now_us
-            self._recruited_parent = self.get_parent() if self.has_idle_parent(now_us) else None
         self._advertised_route, self._advertised_us = self.route, now_us
         self._offer_addresses.clear()
 

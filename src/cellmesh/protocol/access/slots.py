@@ -15,9 +15,9 @@ from cellmesh.protocol.context import SYNC_DURATION_US
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US, SHUTDOWN_NOTICE_US
 from cellmesh.protocol.provisioning import Network, NodeKind, RadioSettings
 
-# journal/slot-grid.md has the measurements behind these.
+# journal/slot-grid.md and journal/lean-transport.md have the measurements behind these.
 MIN_REPORT_COUNT = 2
-REPORT_COUNT = 4
+REPORT_COUNT = 4  # In a round, unless the slots hold too many owners.
 ROUND_REPORT_COUNT = 17  # The turns of a round can spread so many reports.
 REPORT_SIZE_BYTES = 22  # The envelope takes 10; a full row, or a fix with three predecessors, 12.
 WINDOW_SIZE_BYTES = 49  # Holds about nineteen in twenty field messages whole.

@@ -48,6 +48,7 @@ DEPENDENT_EXPOSURE = 0.01  # Of a repeater's turn, at a radio whose child hears 
 FULL_DEMAND_MARGIN_DB = 25  # A relay that hears a radio this well answers it whatever others do.
 URGENT_RELAY_COUNT = 5  # If all relays in range were at the front, so many would send at once.
 FIRST_RELAY_PROBABILITY = 0.6  # In a storm, one or two relays capture a frame.
+OUT_OF_TURN_EXPOSURE = 0.25  # The turn's own senders drown such a frame at most nodes.
 BEACON_RELAY_COUNT = 1.5  # A node hears about this many beacons in a lap,
 MIN_BEACON_PROBABILITY = 0.1  # and one from each relay within a neighbour timeout.
 
@@ -281,8 +282,6 @@ class Gossip:
             if not (is_local := self._is_local_turn(frame.origin.sender)):
                 uplink.voucher.note_set(item)
             uplink.reporter.note_set(item, is_local)
-            if uplink.reporter.count_unheard_cycles(now_us) >= 1:
-                uplink.note_exceptions(item, frame.origin.time_us)
 
     def _receive_reservation(self, address: int, frame: Frame, now_us: int) -> None:
         if frame.origin.is_turn:
@@ -409,11 +408,11 @@ class Gossip:
                 return
         elif activity is Activity.URGENT_TURN:
             probability = URGENT_RELAY_COUNT / (1 + self._offers.relay_count)
-            if self.relay and not self.relay.queue.get_urgent_exposure():
+            if self.relay and self.relay.queue.get_urgent_exposure() in (0, OUT_OF_TURN_EXPOSURE):
                 probability = FIRST_RELAY_PROBABILITY
             if self.relay and self._needs_urgent_turn() and context.rng.random() < probability:
                 frame = self._framer.create_frame(slot)
-                self.relay.add_urgent_records(frame.body, now_us)
+                self.relay.add_urgent_records(frame.body, now_us, OUT_OF_TURN_EXPOSURE)
         elif activity is Activity.WINDOW:
             frame = self._build_window(slot, now_us)
             if frame is None:
@@ -591,7 +590,7 @@ class Gossip:
     def _update_peers(self, relay: Relay, now_us: int) -> None:
         self._turns.peers = peers = self._backbone.list_peers(now_us)
         relays = self._neighbours.list_relays(now_us)
-        relay.set_peers(peers, len(relays), len(relays.keys() - self.grid.repeaters), now_us)
+        relay.set_peers(peers, len(relays), len(relays.keys() - self.grid.repeaters))
         self._turns.is_site_pending = (self._context.address, SITE) in self._state.unacknowledged
         if relays:  # Only a relay can echo.
             relay.repeat_own_records(now_us)

@@ -14,8 +14,8 @@ from cellmesh.protocol.core.records import Key, Message, Receipt, Record, is_urg
 
 PATH_SEND_COUNT = 14
 MIN_PATH_RETRY_COUNT = 2
-URGENT_EXPOSURE = 6.0
-FRONT_EXPOSURE = 0.7
+URGENT_EXPOSURE = 6.0  # Twice the limit of a message.
+FRONT_EXPOSURE = 0.7  # Below this, no near relay has sent the record, so its spread ends here.
 FRESH_ROUNDS = 20  # A pushed record that is younger than this goes before the answers.
 
 

@@ -64,11 +64,11 @@ REQUEST_SHARE = 0.4
 ANSWER_RATE_SHARE = 0.3  # Of each turn.
 ANSWER_CAPACITY_TURNS = 3.0
 MAX_HEADER_COUNT = 8  # With an answer.
-PUSHED_HEADER_SHARE = 0.5
+PUSHED_HEADER_SHARE = 0.5  # Of the pushes, for each further header.
 REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pushed records.
 MAX_WHOLE_SHARE = 0.45  # Of a turn. A longer record may be sent in fragments.
 IDLE_SUMMARY_COUNT = 4
-PARALLEL_SUMMARY_SCORE = 16
+PARALLEL_SUMMARY_SCORE = 16  # Among many relays, a summary of this score goes in every turn.
 OWN_RECORD_COUNT = 8  # So many of this node's unacknowledged records are queued at a time.
 
 
@@ -90,7 +90,6 @@ class Relay:
         self._repair = repair
         self._liveness = liveness
         self._fragmenter = fragmenter
-        self._unmet_repeaters = set(grid.repeaters if context.is_repeater else ())
         self._readers: dict[int, tuple[int, int]] = {}  # By address: the boot's id, and when heard.
         self._topics_us: dict[int, int] = {}  # When this relay last heard a reader of each.
         self._sent_turns: deque[tuple[int, list[Key]]] = deque(maxlen=grid.colour_count)
@@ -111,15 +110,10 @@ class Relay:
             self._context.is_repeater and self._unsent_message_count > 0
         )
 
-    def set_peers(self, peers: set[int], relay_count: int, radio_count: int, now_us: int) -> None:
-        """On a single path, a repeater that is a peer for the first time may lack every site."""
+    def set_peers(self, peers: set[int], relay_count: int, radio_count: int) -> None:
         self.queue.set_peers(peers, relay_count, radio_count)
         self._relay_count = relay_count
         self.rows.is_single_path = not self.queue.has_parallel_paths()
-        if self.rows.is_single_path and peers & self._unmet_repeaters:
-            for site in filter(None, self._state.store.cells[SITE]):
-                self.queue.push_record(site, OLD_EXPOSURE, DISTANT_PAST_US, now_us)
-        self._unmet_repeaters -= peers
 
     def note_sender(self, sender: int, session_id: int, now_us: int) -> None:
         """A node that has booted, or returned, may lack anything of its topics."""
@@ -215,9 +209,13 @@ class Relay:
                 self._own_queued_us[key] = now_us
                 self.queue.request_record(record, 1, now_us)
 
-    def add_urgent_records(self, body: FrameBody, now_us: int) -> None:
+    def add_urgent_records(self, body: FrameBody, now_us: int, exposure: float = 1) -> None:
+        """`exposure` is what a send in `body` counts."""
         items = [item for item in chain(*self.queue.list_due_items(now_us)) if item.is_urgent]
+        previous_exposures = [item.exposure for item in items]
         self._add_items(body, items, 0)
+        for item, previous in zip(items, previous_exposures, strict=True):
+            item.exposure = previous + (item.exposure - previous) * exposure
 
     def fill_turn(self, body: FrameBody, slot: int, has_spare_airtime: bool, now_us: int) -> None:
         """Call `add_urgent_records` first."""

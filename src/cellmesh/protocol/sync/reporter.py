@@ -17,7 +17,7 @@ MAX_UNECHOED_COUNT = 3  # At a capture rate of 80%, under 1% of the owners lose 
 MIN_RETRY_ROW_COUNT = 100  # With fewer in a lap's turns, a captured report may have had no echo.
 FULL_ROW_GROUP_SIZE = 16  # So many successive owners share the cycle of their full rows.
 FIRST_SET_US = (MAX_AGE_STEPS + 2) * LIVENESS_STEP_US  # In a cold start, most echoes come by then.
-SPREAD_US = 2 * LIVENESS_STEP_US
+SPREAD_US = 2 * LIVENESS_STEP_US  # Of evidence, to the weakest readers of a large mesh.
 IDLE_TIMEOUT_US = TICK_US + TICK_US // 4  # Without a fix for this long, the client has stopped.
 
 

@@ -15,7 +15,7 @@ from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import SECOND_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
-from cellmesh.protocol.core.records import POSITION, Cell, is_newer_cell
+from cellmesh.protocol.core.records import POSITION, Cell
 from cellmesh.protocol.core.rows import TICK_US, Form, Row
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.sync.reporter import MAX_FULL_ROW_CYCLE_COUNT
@@ -25,16 +25,13 @@ from cellmesh.protocol.wire.frames import Rows
 MIN_ROW_SIZE_BITS = 6  # Few frames average less; it bounds the rows that are considered.
 MISS_SHARE = 0.2  # Of a relay's readers, in one of its turns.
 # A new fix adds a lag of 1. journal/exposure.md has the measurements behind the other weights.
-OVERDUE_LAG = 0.7
+OVERDUE_LAG = 0.7  # Of evidence that two reports have renewed, and no turn has passed on.
 HEARTBEAT_WEIGHT = 0.35  # For each fifth of the timeout by which the evidence advances.
 HEARTBEAT_DOUBLING_US = 135 * SECOND_US  # So unsent evidence outranks a fix after three cycles.
-MIN_RISK_GAIN = 1.0
-EXPIRY_RISK_WEIGHT = 12  # So an owner is overdue from a risk of 1.
+EXPIRY_RISK_WEIGHT = 12  # From a risk of 1, a heartbeat outranks the fixes of an overload.
 TELEMETRY_WEIGHT = 0.1  # For each cycle since the previous change, up to the longest interval.
 UNCHANGED_WEIGHT = 0.03  # Of a full row that only lets restarted readers vouch for their copies.
-STILL_WEIGHT = 0.1  # The same for an unchanged position.
-RETURN_WEIGHT = 0.2
-STOP_WEIGHT = 0.25
+STILL_WEIGHT = 0.2  # The same for an unchanged position, while a reader has just returned.
 NEIGHBOUR_GAIN = 1.6  # A row beside another costs half as much, so it may go along with that one.
 AGEING_FACTOR = 0.5  # Applies over a cycle, by which time a row is about to be replaced.
 REQUESTED_LAG = 0.5
@@ -47,8 +44,8 @@ MAX_LAG = 1e6
 # For a relay on a single path; journal/deep-meshes.md has the measurements.
 PATH_HEARTBEAT_WEIGHT = 0.1  # A liveness set in every turn already crosses each hop.
 PATH_UNCHANGED_WEIGHT = 0.01  # Below DUE_LAG, so that a quiet mesh has room for repair.
-PATH_TELEMETRY_WEIGHT = 0.2  # For each cycle: a change after five cycles counts as one fix.
-PATH_STILL_LAG = 2 * DUE_LAG  # Replaces STILL_WEIGHT while no reader is known to need the row.
+PATH_STILL_WEIGHT = 0.1
+PATH_STILL_LAG = 2 * DUE_LAG  # Replaces that while no reader is known to need the row.
 PATH_REPEAT_LAG = MISS_SHARE / 2  # The most that an own send leaves, so that unsent rows go first.
 PATH_REFRESH_LAG = 0.002  # For each turn: every full row is due again after 30 turns.
 
@@ -78,7 +75,6 @@ class RowSelector:
         heartbeat_weight, unchanged_weight = HEARTBEAT_WEIGHT, UNCHANGED_WEIGHT
         if self.is_single_path:
             heartbeat_weight, unchanged_weight = PATH_HEARTBEAT_WEIGHT, PATH_UNCHANGED_WEIGHT
-            self._add_skipped_lags(new_rows)
         else:
             self._add_overdue_lags(new_rows, now_us)
         is_still_weighted = now_us < self._returned_us + RETURN_TIMEOUT_US
@@ -88,22 +84,16 @@ class RowSelector:
                 self._positions[address], self.changed_us = position, now_us
                 fix_lags[address] += 1
             elif not self.is_single_path:
-                # The readers that missed the last fix get fewer with each repeat.
-                age_us = now_us - self._state.store.written_us[POSITION][address]
-                fix_lags[address] = max(
-                    fix_lags[address],
-                    STOP_WEIGHT * min(1, (self._grid.cycle_us / max(1, age_us)) ** 2),
-                    RETURN_WEIGHT * is_still_weighted,
-                )
+                fix_lags[address] = max(fix_lags[address], STILL_WEIGHT * is_still_weighted)
             elif is_still_weighted:
-                fix_lags[address] += STILL_WEIGHT
+                fix_lags[address] += PATH_STILL_WEIGHT
             else:
                 fix_lags[address] = max(fix_lags[address], PATH_STILL_LAG)
             if form is Form.FULL:
                 if telemetry != self._telemetry[address]:
                     self.changed_us = now_us
                 elif is_still_weighted and self.is_single_path:
-                    full_lags[address] += STILL_WEIGHT
+                    full_lags[address] += PATH_STILL_WEIGHT
                 previous, self._telemetry[address] = self._telemetry[address], telemetry
                 cycle_count = 1 + self._count_skipped_cycles(previous, telemetry)
                 weight = TELEMETRY_WEIGHT * min(cycle_count, MAX_FULL_ROW_CYCLE_COUNT)
@@ -130,8 +120,6 @@ class RowSelector:
             heartbeat_lags[address] *= factor
             for lags in self._lags[1 : form + 1]:
                 lags[address] *= factor
-        if self.is_single_path and exposure:
-            self._note_outdated_rows(rows)
 
     def note_returned_reader(self, now_us: int) -> None:
         """After a boot or a gone timeout, a reader shows old cells only from a new row."""
@@ -149,9 +137,7 @@ class RowSelector:
     def set_evidence_gains(self, gains: NDArray[np.float64]) -> None:
         """Prefer the few owners that are about to expire. Sets leave them out, or lack the room."""
         self._min_heartbeat_lags[:] = 0
-        self._min_heartbeat_lags[: len(gains)] = (
-            EXPIRY_RISK_WEIGHT * gains * (gains > MIN_RISK_GAIN)
-        )
+        self._min_heartbeat_lags[: len(gains)] = EXPIRY_RISK_WEIGHT * gains * (gains > 1)
 
     def count_overdue_owners(self) -> int:
         """Return of how many owners two reports or more have not been passed on."""
@@ -209,14 +195,6 @@ class RowSelector:
                 for lags in self._lags[: row.form + 1]:
                     lags[row.address] /= MISS_SHARE
 
-    def _add_skipped_lags(self, new_rows: Sequence[Row]) -> None:
-        """Count the versions that earlier hops dropped, or each hop would drop the same share."""
-        for address, _, _, position, telemetry, _, _ in new_rows:
-            cycle_count = self._count_skipped_cycles(self._positions[address], position)
-            self._lags[Form.FIX][address] += cycle_count
-            cycle_count = self._count_skipped_cycles(self._telemetry[address], telemetry)
-            self._lags[Form.FULL][address] += PATH_TELEMETRY_WEIGHT * cycle_count
-
     def _add_overdue_lags(self, new_rows: Sequence[Row], now_us: int) -> None:
         """Weigh a cell by the reports that did not get here, or distant owners would starve."""
         _, fix_lags, full_lags = self._lags
@@ -234,15 +212,6 @@ class RowSelector:
     def _count_overdue_cycles(self, interval_us: int, usual_count: int) -> float:
         cycle_count = min(interval_us / self._grid.cycle_us, MAX_OVERDUE_CYCLES)
         return max(0, cycle_count - usual_count - REPORT_JITTER_CYCLES)
-
-    def _note_outdated_rows(self, rows: Sequence[Row]) -> None:
-        """A relay that sends an older cell than the held one has missed a report."""
-        _, fix_lags, full_lags = self._lags
-        for address, _, _, position, telemetry, _, _ in rows:
-            if position and is_newer_cell(self._positions[address] or position, position):
-                fix_lags[address] = max(fix_lags[address], 1)
-            if telemetry and is_newer_cell(self._telemetry[address] or telemetry, telemetry):
-                full_lags[address] = max(full_lags[address], 1)
 
     def _count_skipped_cycles(self, previous: Cell | None, cell: Cell | None) -> float:
         """Return by how many cycles, beyond one, `cell` is newer than `previous`."""

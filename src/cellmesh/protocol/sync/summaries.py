@@ -27,7 +27,7 @@ RANGE_SIZE = 6  # A filter of so many records fits into a report.
 RANGE_SIZE_BITS = 15  # A bound and a hash.
 RANGE_GROWTH = 4  # Of each older range of a summary: a reader seldom lacks an old record.
 MAX_CHANGE_AGE_US = GONE_TIMEOUT_US // 6
-RECENT_AGE_US = 120 * SECOND_US
+RECENT_AGE_US = 120 * SECOND_US  # Each region has about three summaries of a record by then.
 BLOCK_SIZE = 16
 
 Subject = tuple[int, int]  # Of a summary: the first topic, and the number of topics.

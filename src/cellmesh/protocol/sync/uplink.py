@@ -22,7 +22,6 @@ from cellmesh.protocol.sync.window import Window
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     LIVENESS_STEP_US,
-    LivenessSet,
     Reservation,
     Route,
     Rows,
@@ -39,8 +38,6 @@ UNHEARD_CYCLES = 3  # At a capture rate of 80%, under 1% of the owners lose so m
 MAX_UNANSWERED_COUNT = 2  # The same for requests, which are then sent in a window.
 WINDOW_ROW_ROUNDS = 40  # The rows of one neighbourhood take at most 2.5% of the windows.
 WINDOW_REQUEST_ROUNDS = 6  # Its requests, if extra frames fail them, take at most a sixth.
-STALE_STEPS = 8  # Evidence of this age has used up over half of the gone timeout.
-MAX_UNHEARD_US = 7 * LIVENESS_STEP_US  # A liveness set has shown newer evidence by then.
 EVIDENCE_RETRY_US = LIVENESS_STEP_US
 BUSY_EVIDENCE_RETRY_US = 3 * LIVENESS_STEP_US  # Other unheard radios may keep the windows busy.
 SPREAD_ROUNDS = 2  # An extra frame uses a random report slot of this many rounds.
@@ -150,7 +147,6 @@ class Uplink:
         is_cut_off = turn_us < since_us and self._backbone.has_radio_parent()
         if not self._context.is_repeater:
             self._backbone.estimate_interference(self.reporter.count_unheard_cycles(now_us))
-        self._backbone.review_recruitment(is_cut_off, now_us)
         if parent is None or not (is_cut_off or self.window.has_due_records(False, now_us)):
             return
         if 0 <= parent.turn_us < since_us:
@@ -173,7 +169,9 @@ class Uplink:
             and self.reporter.is_expiring(now_us)
             and not self.window.backoff.is_congested(slot)
         ):
-            self._request_evidence_window(now_us)
+            self._needs_window = self._needs_route = True
+            self._evidence_window_us = now_us
+            self.add_token()
 
     def note_rows(self, rows: tuple[Row, ...], slot: int, now_us: int) -> None:
         self.reporter.note_report(rows, now_us)
@@ -182,20 +180,6 @@ class Uplink:
     def note_request(self, slot: int, now_us: int) -> None:
         if self._grid.get_kind(slot) is SlotKind.WINDOW:
             self._window_row_us = now_us
-
-    def note_exceptions(self, item: LivenessSet, mesh_us: int) -> None:
-        """Of the owners whose evidence a whole set shows as stale, about one uses a window."""
-        lags = dict(item.exceptions)
-        min_lag = max(1, STALE_STEPS - mesh_us // LIVENESS_STEP_US + item.step)
-        own_lag = lags.get(self._context.address)
-        if own_lag is None or 0 < own_lag < min_lag or self._needs_window:
-            return
-        # Most owners without any evidence, whose lag is 0, are not running.
-        stale_count = sum(lag >= min_lag or lag == own_lag for lag in lags.values())
-        span_share = min(1, len(item.span) / self._grid.owner_count)
-        if self._context.rng.random() * stale_count < span_share:
-            self._needs_window = True
-            self.add_token()
 
     def add_token(self) -> None:
         self._token_us -= self._token_period_us
@@ -221,8 +205,6 @@ class Uplink:
         """Begin this owner's report slot; return the row that is due."""
         reporter, parent = self.reporter, self._backbone.get_parent()
         unheard_cycle_count = reporter.count_unheard_cycles(now_us)
-        # Where a cycle takes minutes, a count of cycles would use up the gone timeout.
-        is_stale = parent is not None and reporter.get_unheard_us(now_us) > MAX_UNHEARD_US
         if parent is not None:
             is_failing = unheard_cycle_count > UNHEARD_CYCLES or parent.is_one_way()
             parent.failure_count = (
@@ -257,8 +239,6 @@ class Uplink:
             and not self.window.backoff.is_congested(slot)
         ):
             self._needs_window, self._window_row_us = True, now_us
-        if is_stale and self.window.are_windows_idle(now_us):
-            self._request_evidence_window(now_us)
         return reporter.unechoed_row
 
     def build_report(self, slot: int, is_extra: bool, now_us: int) -> OutgoingFrame | None:
@@ -380,11 +360,6 @@ class Uplink:
             self._needs_window, self._window_row_us = True, now_us
             self.add_token()
         return is_free
-
-    def _request_evidence_window(self, now_us: int) -> None:
-        self._needs_window = self._needs_route = True
-        self._evidence_window_us = now_us
-        self.add_token()
 
     def _get_pending_end(self) -> Record | None:
         return self._state.unacknowledged.get((self._context.address, END))

@@ -33,7 +33,7 @@ RICE_ORDER_BITS = 3
 # The most frequent first. None is a fix whose stamp is the start of its row's tick.
 LAYOUTS = (None, Form.HEARTBEAT, Form.FULL, Form.FIX)
 AGE_ORDER = 1  # Of the ticks from a row to its frame.
-MAX_HEADER_GAP = 2
+MAX_HEADER_GAP = 2  # Rows of closer addresses mostly have one layout and age.
 CELL_TICK_ORDER = 2  # Of the difference from the row's tick.
 SUBTICK_BITS = 5  # For the seconds.
 DIFFERENCE_ORDER = 3  # Crew members are about 4 grid cells apart on each axis.
