@@ -24,7 +24,8 @@ WINDOW_SIZE_BYTES = 49  # Holds about nineteen in twenty field messages whole.
 TURN_COUNT = 3
 MIN_TURN_SIZE_BYTES = 110  # Below this, the preamble and the headers take over a third of a turn.
 TURN_BASE_SIZE_BYTES = 58
-OWNER_SIZE_BYTES = 0.116  # Of each turn, since messages and rows grow with the roster.
+ROW_SIZE_BYTES = 4.3  # Of each turn, for each owner with a slot in the round,
+OWNER_SIZE_BYTES = 0.116  # or for each on the roster, since messages grow with that.
 # Turn counts and sizes for a mesh whose cycle is too long for promise 4 only with the usual turns.
 SHORT_TURNS = ((2, 110), (2, 88))
 MAX_FRESH_CYCLE_US = 29_000_000  # Two cycles, for one lost report, then fit into 60 s.
@@ -69,7 +70,9 @@ class SlotGrid:
             key: index % self.colour_count for index, key in enumerate(shuffled)
         }
         self._cycle_report_count = max(REPORT_COUNT, math.ceil(self.owner_count / self.lane_count))
-        size_bytes = round(TURN_BASE_SIZE_BYTES + OWNER_SIZE_BYTES * self.owner_count)
+        row_size_bytes = ROW_SIZE_BYTES * self.lane_count * self.report_count
+        load_size_bytes = max(row_size_bytes, OWNER_SIZE_BYTES * self.owner_count)
+        size_bytes = round(TURN_BASE_SIZE_BYTES + load_size_bytes)
         usual_turns = (TURN_COUNT, max(MIN_TURN_SIZE_BYTES, size_bytes))
         # With more repeaters than colours, rows cross too many hops for short turns to carry them.
         short_turns = SHORT_TURNS if len(self.repeaters) <= self.colour_count else ()
