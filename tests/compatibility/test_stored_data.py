@@ -22,7 +22,8 @@ from tests.support.live_mesh import REPEATER, TIMEOUT_S, LiveMesh, wait_until
 
 ARCHIVE_PATHS = sorted((Path(__file__).parent / "fixtures").glob("*.tar.xz"))
 # An extracted archive is a copy, which gets a new `inbox_id` where its markers show that.
-RELEASES_WITH_COPY_MARKERS = {"beee6b0", "9b6f197", "f06650b"}
+RELEASES_WITH_COPY_MARKERS = {"beee6b0", "9b6f197", "f06650b", "61e9d11"}
+RELEASES_WITH_STAMPS = {"61e9d11"}  # Their cells keep their versions.
 RELEASE_PATHS = [
     ARCHIVE_PATHS[0].with_name(f"{name}.tar.xz") for name in ("dd29bf4", "5bce3e4", "f06650b")
 ]
@@ -119,10 +120,10 @@ def test_inboxes_sent_messages_and_own_cells_are_unchanged(request, resumed_mesh
                 assert item == ADDED_MESSAGE_FIELDS | {"ordinal": expected["cursor"]} | expected
             sent_messages = convert_to_json(node.list_sent_messages())
             assert read_cell_values(node, name) == get_cell_values(stored["view"])
-            assert (
-                node.get_node(name).status.version.epoch
-                > (stored["view"]["status"]["version"]["epoch"])
-            )
+            epoch = node.get_node(name).status.version.epoch
+            stored_epoch = stored["view"]["status"]["version"]["epoch"]
+            has_stamps = request.node.callspec.id in RELEASES_WITH_STAMPS
+            assert epoch == stored_epoch if has_stamps else epoch > stored_epoch
         states = ["pending", "acknowledged", "delivered"]
         for message, expected in zip(sent_messages, stored["sent_messages"], strict=True):
             assert states.index(message["state"]) >= states.index(expected["state"])
