@@ -33,3 +33,6 @@ The two changes were not measured apart. A zoom scales the last drawing with the
 - The `pmtiles` package's memory map would end the gateway, and its alarms, with SIGBUS if the drive were removed. It gets plain reads.
 - Vector tiles need a renderer, a style and fonts. They are refused by name.
 - An overlay's point first looked like a radio with an old fix. It is now a dashed ring.
+
+Leaflet's inertia carried a 90-pixel drag to between 200 and 214 pixels, depending on the timing of the events. The old map had none,
+and the test that drags a marker failed once with it. It is off.

@@ -32,6 +32,7 @@ export class RadioMap {
     minZoom: 2,
     maxZoom: MAX_ZOOM,
     zoomSnap: 0.25,
+    inertia: false, // The map stays where it is released.
     preferCanvas: true,
     trackResize: false,
     zoomControl: false,
