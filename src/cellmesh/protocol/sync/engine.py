@@ -1,4 +1,4 @@
-"""Slotted gossip: passes received items to the components, and sends in this node's slots."""
+"""Slotted gossip: wires the components, chooses this node's role, and sends in its slots."""
 
 from enum import Enum, auto
 
@@ -6,46 +6,32 @@ from cellmesh.protocol.access.backbone import Backbone
 from cellmesh.protocol.access.borrowing import TurnBorrower
 from cellmesh.protocol.access.discovery import GroupDiscovery
 from cellmesh.protocol.access.duty import AirtimeBudget, Priority
-from cellmesh.protocol.access.neighbours import MIN_NEARNESS, SINGLE_PATH_EXPOSURE, Neighbours
+from cellmesh.protocol.access.neighbours import Neighbours
 from cellmesh.protocol.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT, TurnScheduler
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
-from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
-from cellmesh.protocol.core.records import FORK, ROW_KINDS, SITE, Cell, is_newer_cell
-from cellmesh.protocol.core.rows import Row
+from cellmesh.protocol.core.records import SITE
+from cellmesh.protocol.sync.dispatch import ABSENCE_LAPS, FrameDispatcher
 from cellmesh.protocol.sync.fragments import Fragmenter
-from cellmesh.protocol.sync.framing import Frame, Framer, OutgoingFrame
+from cellmesh.protocol.sync.framing import Framer, OutgoingFrame
 from cellmesh.protocol.sync.liveness import Liveness
 from cellmesh.protocol.sync.offers import SETTLE_ROUNDS, Offers
 from cellmesh.protocol.sync.queue import FRONT_EXPOSURE
 from cellmesh.protocol.sync.reception import RecordReceiver
 from cellmesh.protocol.sync.relay import Relay
-from cellmesh.protocol.sync.repair import Reception, Repair
+from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.uplink import Uplink
 from cellmesh.protocol.sync.urgency import URGENT_SLOT_COUNT
 from cellmesh.protocol.sync.window import BACKLOG_RECORD_COUNT, Window
 from cellmesh.protocol.wire.envelope import HIGH_SLOT_SIZE_BYTES
 from cellmesh.protocol.wire.frames import (
-    LIVENESS_STEP_US,
-    Acknowledgement,
-    Confirmations,
     Congestion,
-    Filter,
-    Item,
-    LivenessSet,
     Reservation,
     Route,
-    Rows,
-    Summary,
-    TurnUsage,
-    Update,
 )
 
-ABSENCE_LAPS = 3  # A relay sends a record in about this many turns, so all may have been missed.
 MAX_LISTEN_LAPS = 4  # For a clock, by a node that receives frames which it cannot open.
-DEPENDENT_EXPOSURE = 0.01  # Of a repeater's turn, at a radio whose child hears no repeater well.
-FULL_DEMAND_MARGIN_DB = 25  # A relay that hears a radio this well answers it whatever others do.
 URGENT_RELAY_COUNT = 5  # If all relays in range were at the front, so many would send at once.
 FIRST_RELAY_PROBABILITY = 0.6  # In a storm, one or two relays capture a frame.
 OUT_OF_TURN_EXPOSURE = 0.25  # The turn's own senders drown such a frame at most nodes.
@@ -63,10 +49,6 @@ class Activity(Enum):
     URGENT_TURN = auto()  # Out of turn.
     ADVERTISEMENT = auto()
     CLOCK_TURN = auto()  # An empty frame with the clock. It does not make its sender a relay.
-
-
-def _has_cell(item: Item, kind: int) -> bool:
-    return isinstance(item, Update) and isinstance(item.content, Cell) and item.content.kind == kind
 
 
 class Gossip:
@@ -95,19 +77,32 @@ class Gossip:
         self._records: RecordReceiver = RecordReceiver(
             context, state, self._repair, self._fragmenter, self._offers, self.uplink
         )
+        self._dispatcher = FrameDispatcher(
+            context,
+            grid,
+            state,
+            self._neighbours,
+            self._backbone,
+            self._turns,
+            self._borrower,
+            self._discovery,
+            self._liveness,
+            self._offers,
+            self._repair,
+            self._records,
+            self.uplink,
+        )
         self.relay: Relay | None = None
         self._slots: dict[Activity, int] = {}
         self._last_slot = -1  # In which this node was due to send.
         self._store_clock_us = self._sense_us = NEVER_US
         if self._budget.is_record_exact:
             self._store_clock_us = grid.round_us
-        self._turn_us = 0  # When this node last heard a turn.
         self._beacon_due_us = self._report_us = DISTANT_PAST_US
         self._free_colours: list[int] = []  # To borrow, if this relay's last turn left a backlog.
         # A repeater starts a mesh of its own sooner than a radio does.
         listen_us = CLOCK_LEASE_ROUNDS * grid.round_us * (1 if context.is_repeater else 2)
         self._review_us = round(listen_us * context.rng.uniform(1, 2))
-        self._needs_lease = False  # For a row that only a turn of this radio can bring to a relay.
         self._listen_us, self._has_free_window = self._review_us, False
 
     def plan_slots(self, earliest_us: int, now_us: int) -> int:
@@ -184,136 +179,11 @@ class Gossip:
             return False
         origin, sender = frame.origin, frame.origin.sender
         if frame.items or not origin.is_turn or sender in self.grid.initial_colours:
-            self._receive_items(frame, rssi_dbm - radio.sensitivity_dbm, now_us)
+            self._dispatcher.receive_items(frame, rssi_dbm - radio.sensitivity_dbm, now_us)
+            if self._dispatcher.needs_review:
+                self._dispatcher.needs_review, self._review_us = False, now_us
         state.note_contact(sender, origin.session_id, request_us, now_us)
         return True
-
-    def _receive_items(self, frame: Frame, margin_db: float, now_us: int) -> None:
-        reception = self._note_sender(frame, margin_db, now_us)
-        # Any item may complete a shutdown notice from an earlier boot of the sender.
-        sent_us = self.grid.get_start_us(frame.slot) - self._clock.offset_us
-        self._state.note_alive((frame.origin.sender,), sent_us, now_us)
-        # A reset notice precedes the message that has revealed the fork.
-        for item in sorted(frame.items, key=lambda each: not _has_cell(each, FORK)):
-            if isinstance(item, Rows):
-                self._receive_rows(item.rows, frame, reception, now_us)
-            elif isinstance(item, Update):
-                self._records.receive_update(item, reception, now_us)
-            elif isinstance(item, Summary):
-                self._repair.receive_summary(item, reception, now_us)
-            elif isinstance(item, LivenessSet):
-                self._receive_liveness_set(item, frame, now_us)
-            elif isinstance(item, Acknowledgement):
-                self._records.receive_acknowledgement(item, reception, now_us)
-            elif isinstance(item, Confirmations):
-                self.uplink.confirmations.receive_item(
-                    item, frame.origin, reception.exposure, now_us
-                )
-            elif isinstance(item, Reservation):
-                self._receive_reservation(item.address, frame, now_us)
-            elif isinstance(item, Filter):
-                self.uplink.note_request(frame.slot, now_us)
-                self._repair.receive_filter(item, reception, now_us)
-            elif isinstance(item, MissingMessages):
-                self.uplink.note_request(frame.slot, now_us)
-                self._repair.receive_request(item, reception, now_us)
-            elif not isinstance(item, Congestion):
-                self._receive_beacon_item(item, frame, margin_db, now_us)
-        if frame.origin.is_turn and self.relay is not None:
-            self.relay.note_heard_turn(frame, reception.exposure)
-        if not frame.origin.is_turn and self._is_sparse_relay():
-            self._answer_hidden_relay(frame, now_us)
-
-    def _note_sender(self, frame: Frame, margin_db: float, now_us: int) -> Reception:
-        neighbours, origin, sender = self._neighbours, frame.origin, frame.origin.sender
-        exposure = demand = 0.0
-        if origin.is_turn:
-            neighbour = neighbours.note_frame(sender, margin_db, now_us)
-            if now_us > self._turn_us + ABSENCE_LAPS * self.grid.turn_interval_us:
-                self._window.backoff.reset_probability()
-            if now_us > self._turn_us + self.grid.catch_up_us:
-                self._repair.returned_us = now_us
-            neighbour.turn_us = self._turn_us = now_us
-            if self.relay is not None:
-                self._borrower.note_heard_turn(frame.slot)
-            self._turns.note_heard_turn(frame.slot, sender)
-            if self._is_local_turn(sender):
-                self.uplink.voucher.note_neighbour(sender)
-            else:
-                self.uplink.voucher.note_relayed_evidence(sender, origin.time_us)
-            self.uplink.admission.note_turn(Congestion in map(type, frame.items))
-            exposure = 1.0 if self.relay is None else neighbours.compute_nearness(neighbour)
-            if sender in self.grid.initial_colours and self._backbone.has_dependent_radio(now_us):
-                exposure = DEPENDENT_EXPOSURE
-            if self.relay is not None or neighbour is self._backbone.get_parent():
-                demand = MIN_NEARNESS
-        else:
-            self.uplink.voucher.note_neighbour(sender)
-            item_types = set(map(type, frame.items))  # A frame with other items needs no admission.
-            is_request = bool(item_types) and item_types <= {Filter, MissingMessages}
-            # Advertisements take idle slots, so they must not hold back the other extra frames.
-            is_advertisement = self._discovery.is_cut_off and item_types <= {Route}
-            if not is_advertisement or self.grid.get_kind(frame.slot) is SlotKind.WINDOW:
-                self.uplink.note_report(sender, frame.slot, is_request)
-            is_cut_off = now_us > self._turn_us + ABSENCE_LAPS * self.grid.turn_interval_us
-            needs_candidates = self._backbone.is_root or self._backbone.may_recruit_without_offer()
-            if sender in neighbours or needs_candidates or is_cut_off:
-                neighbours.note_frame(sender, margin_db, now_us)
-            if self.relay is not None:
-                demand = min(max(margin_db / FULL_DEMAND_MARGIN_DB, MIN_NEARNESS), 1)
-                if self.grid.get_kind(frame.slot) is SlotKind.WINDOW:
-                    self.relay.grants.cancel_request(sender)
-        if self.relay is not None:
-            self.relay.note_sender(sender, origin.session_id, now_us)
-        return Reception(origin, exposure, demand)
-
-    def _is_local_turn(self, sender: int) -> bool:
-        """A radio's turn may reach no repeater. Where those are heard, only theirs are proof."""
-        return self._backbone.hears_repeater and sender not in self.grid.initial_colours
-
-    def _receive_liveness_set(self, item: LivenessSet, frame: Frame, now_us: int) -> None:
-        uplink = self.uplink
-        if not frame.origin.is_turn:  # A radio vouches for owners whose evidence no turn brings.
-            rows = uplink.voucher.receive_vouched_set(item)
-            if self.relay is not None:
-                self.relay.rows.note_rows(rows, (), 0, now_us)
-        self._liveness.merge_set(item, now_us)
-        if frame.origin.is_turn:
-            if not (is_local := self._is_local_turn(frame.origin.sender)):
-                uplink.voucher.note_set(item)
-            uplink.reporter.note_set(item, is_local)
-
-    def _receive_reservation(self, address: int, frame: Frame, now_us: int) -> None:
-        if frame.origin.is_turn:
-            self._window.backoff.note_grant(frame.slot, address == self._context.address)
-            if address == self._context.address and now_us >= self._offers.due_us:
-                self.uplink.add_token()
-            if self.relay is not None:
-                self.relay.grants.note_grant(address, frame.slot)
-        elif self.relay is not None:
-            self.relay.grants.note_request(address, now_us)
-
-    def _receive_beacon_item(
-        self, item: Route | TurnUsage, frame: Frame, margin_db: float, now_us: int
-    ) -> None:
-        neighbours, relay, sender = self._neighbours, self.relay, frame.origin.sender
-        neighbour = neighbours.get(sender) or neighbours.note_frame(sender, margin_db, now_us)
-        if isinstance(item, Route):
-            if self._backbone.note_route(sender, neighbour, item, now_us):
-                self._review_us = now_us
-            return
-        neighbour.usage, neighbour.usage_us = item, now_us
-        self._turns.note_usage(item, now_us)
-        if frame.origin.is_turn and relay is not None and sender in relay.queue.peers:
-            received_mask, lost_mask = self._turns.note_peer_usage(item, sender, frame.slot)
-            neighbour.missed_turn_count = self._turns.get_missed_count(sender)
-            if self._window.are_turns_lost and not self._turns.are_turns_lost():
-                self.uplink.announce_usage(None, now_us)
-            self._window.are_turns_lost = self._turns.are_turns_lost()
-            self._borrower.release_colours(lost_mask)
-            relay.note_peer_turns(received_mask, lost_mask, sender, frame.slot)
-            if not relay.queue.has_parallel_paths():
-                relay.rows.note_lost_turns(lost_mask)
 
     def _synchronize_clock(self, slot: int, request_us: int, now_us: int) -> bool:
         """Return whether the frame was on time. One that sets the clock may be a replay."""
@@ -328,10 +198,10 @@ class Gossip:
         if not self._clock.is_set:
             state.note_clock(None, now_us)
         self._review_us = now_us + round(grid.lap_us * context.rng.uniform(0.5, 1))
-        needs_lease, self._needs_lease = self._needs_lease, False
+        needs_lease, self._dispatcher.needs_lease = self._dispatcher.needs_lease, False
         if (needs_lease or self._window.has_backlog(now_us)) and self._draw_lease(now_us):
             self._backbone.renew_lease(now_us)
-        self.uplink.review_parent(self._turn_us, now_us)
+        self.uplink.review_parent(self._dispatcher.turn_us, now_us)
         self.uplink.review_evidence(now_us)
         self._backbone.choose_route(now_us)
         self._offers.relay_count = len(self._neighbours.list_relays(now_us))
@@ -357,7 +227,7 @@ class Gossip:
             for record in self._offers.list_records():
                 relay.offer_record(record, 1, now_us)
             self._offers.clear_records()
-        self._records.relay = self.relay
+        self._records.relay = self._dispatcher.relay = self.relay
 
     def _draw_lease(self, now_us: int) -> bool:
         """Only radios that have just won a window have a backlog. They share the free colours."""
@@ -478,15 +348,9 @@ class Gossip:
         """An isolated radio saves its airtime for the heal: a probe stands for one idle turn."""
         return self._backbone.has_probed(now_us) and not relay.queue.list_records()
 
-    def _is_sparse_relay(self) -> bool:
-        relay = self.relay
-        return (
-            relay is not None and bool(relay.queue.peers) and not relay.queue.has_parallel_paths()
-        )
-
     def _claim_probe(self, now_us: int) -> bool:
         """A repeater sends none, because it would destroy the reports that share its slot."""
-        may_probe = self._is_sparse_relay() and not self._context.is_repeater
+        may_probe = self._dispatcher.is_sparse_relay() and not self._context.is_repeater
         return may_probe and self._discovery.claim_probe(now_us)
 
     def _claim_advertisement(self, slot: int, has_row: bool, now_us: int) -> bool:
@@ -521,13 +385,6 @@ class Gossip:
             self._slots[Activity.CLOCK_TURN] = turn
         return self._framer.create_frame(slot, has_clock=True)
 
-    def _answer_hidden_relay(self, frame: Frame, now_us: int) -> None:
-        """Send the own claim in a window if the sender is a relay whose turns are not heard."""
-        is_probe_or_claim = not frame.items or TurnUsage in map(type, frame.items)
-        if is_probe_or_claim and frame.origin.sender not in self._neighbours.list_relays(now_us):
-            usage = self._turns.build_usage(frame.slot, self._backbone.is_resigning(now_us), now_us)
-            self.uplink.announce_usage(usage, now_us)
-
     def _needs_recruiting_report(self, now_us: int) -> bool:
         return not self._context.is_repeater and self._backbone.needs_recruitment(now_us)
 
@@ -547,7 +404,7 @@ class Gossip:
         return (
             self.relay is not None
             and bool(self._free_colours)
-            and now_us < self._turn_us + ABSENCE_LAPS * self.grid.lap_us
+            and now_us < self._dispatcher.turn_us + ABSENCE_LAPS * self.grid.lap_us
             and self.relay.has_backlog()
             and self._budget.has_reserve(now_us)
         )
@@ -556,7 +413,7 @@ class Gossip:
         return (
             self.relay is None
             and self._window.calls.has_call()
-            and now_us < self._turn_us + ABSENCE_LAPS * self.grid.turn_interval_us
+            and now_us < self._dispatcher.turn_us + ABSENCE_LAPS * self.grid.turn_interval_us
             and self._budget.has_reserve(now_us)
         )
 
@@ -664,55 +521,3 @@ class Gossip:
             backbone.note_advertisement(True, now_us)
         self._turns.note_sent_turn(slot)
         return frame
-
-    def _receive_rows(
-        self, rows: tuple[Row, ...], frame: Frame, reception: Reception, now_us: int
-    ) -> None:
-        state, (origin, exposure, demand) = self._state, reception
-        if origin.is_turn:
-            if not (is_local := self._is_local_turn(origin.sender)):
-                self.uplink.voucher.note_rows(rows)
-            self.uplink.reporter.note_relayed_rows(len(rows))
-        else:
-            self.uplink.note_rows(rows, frame.slot, now_us)
-        new_rows = state.merge_rows(rows, now_us)
-        if origin.is_turn and self.relay is None and self._offers.relay_count < MAX_SPARSE_COUNT:
-            self._needs_lease |= self._has_unshared_row(rows, origin.sender, now_us)
-        if self._offers.has_records():
-            for row in rows if origin.is_turn else new_rows:
-                for cell in filter(None, (row.position, row.telemetry)):
-                    if cell == state.store.cells[cell.kind][cell.owner]:
-                        self._offers.note_echo(cell, now_us)
-        for row in rows:
-            if row.address == self._context.address and origin.is_turn:
-                self.uplink.reporter.note_echo(row, is_local)
-                for cell in filter(None, (row.position, row.telemetry)):
-                    state.note_held_elsewhere(cell)
-            elif row.address == origin.sender and row.form and self.relay is not None:
-                self._return_lost_cells(row, demand, now_us)
-        for cell in state.list_disowned_cells():
-            if origin.is_turn and self.relay is None:
-                self._records.offer_record(cell, demand, now_us)
-        if self.relay is not None:
-            if not self.relay.queue.has_parallel_paths():
-                exposure *= SINGLE_PATH_EXPOSURE
-            self.relay.rows.note_rows(rows, new_rows, exposure, now_us)
-
-    def _has_unshared_row(self, rows: tuple[Row, ...], sender: int, now_us: int) -> bool:
-        """Return whether the parent lacks a held row whose owner can no longer supply it."""
-        route, state = self._backbone.route, self._state
-        if route is None or route.parent != sender:
-            return False
-        since_us = now_us - LIVENESS_STEP_US - self.grid.cycle_us
-        return any(
-            state.get_row(row.address, row.form, now_us).tick > row.tick + 1
-            for row in rows
-            if row.form and 0 < state.presence.heard_us[row.address] < since_us
-        )
-
-    def _return_lost_cells(self, row: Row, demand: float, now_us: int) -> None:
-        """Take an owner's own row. A cell that is older than the held one is from an old disk."""
-        for kind, cell in zip(ROW_KINDS[: row.form], (row.position, row.telemetry), strict=False):
-            held = self._state.store.cells[kind][row.address]
-            if held is not None and is_newer_cell(held, cell) and self.relay is not None:
-                self.relay.queue.request_record(held, demand, now_us)
