@@ -70,13 +70,16 @@ class Backbone:
         route = self.route
         return None if route is None or route.parent is None else self._neighbours.get(route.parent)
 
-    def compute_backoff_db(self, now_us: int) -> int:
-        """Return by how much to lower a report's power, for the weak radios in the same slot."""
-        margins_db = [
+    def list_repeater_margins(self, now_us: int) -> list[float]:
+        return [
             self._compute_margin_db(relay)
             for address, relay in self._neighbours.list_relays(now_us).items()
             if address in self._grid.initial_colours
         ]
+
+    def compute_backoff_db(self, now_us: int) -> int:
+        """Return by how much to lower a report's power, for the weak radios in the same slot."""
+        margins_db = self.list_repeater_margins(now_us)
         if len(margins_db) <= MAX_SPARSE_COUNT or self.is_relay or self._interference_db > 1:
             return 0
         backoff_db = min((max(margins_db) - FULL_POWER_MARGIN_DB) / 2, MAX_BACKOFF_DB)

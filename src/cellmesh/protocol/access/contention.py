@@ -78,6 +78,7 @@ class WindowBackoff:
         if self.attempt_count and self.is_congested(slot):
             is_echo_due = round_number > self._attempt_round + ECHO_ROUNDS - self.attempt_count
             persistence = MAX_PERSISTENCE * (1 - self._get_granted_share(slot)) ** 2
+            persistence *= self._repeat_count > 2 * ECHO_ROUNDS  # Only a weak sender needs it.
             if self._repeat_count > 1:  # The turns are the bottleneck, and cannot echo more.
                 probability = min(probability, CONGESTED_PROBABILITY)
             probability = max(probability, persistence) * (is_echo_due or self._repeat_count < 1)

@@ -206,8 +206,9 @@ class Gossip:
         self._backbone.choose_route(now_us)
         self._offers.relay_count = len(self._neighbours.list_relays(now_us))
         self.uplink.confirmations.relay_count = self._offers.relay_count
-        repeaters = self._neighbours.list_relays(now_us).keys() & grid.repeaters
-        is_dense = len(repeaters) > MAX_SPARSE_COUNT
+        margins_db = self._backbone.list_repeater_margins(now_us)
+        self._window.calls.margin_db = max(margins_db, default=0)
+        is_dense = len(margins_db) > MAX_SPARSE_COUNT
         self.uplink.reporter.has_many_repeaters = self._liveness.has_many_repeaters = is_dense
         self._offers.expire_records(now_us)
         # A radio that was cut off relays until it has a route, but needs no other node's mail.

@@ -4,16 +4,22 @@ Its sender also tries two report slots in each round. If no relay echoes it, the
 overheard it try too: their links to the relays fade independently of the sender's.
 """
 
+import numpy as np
+
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.context import SECOND_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
+from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
+from cellmesh.protocol.core.recipients import is_direct
 from cellmesh.protocol.core.records import Key, Message, Record, is_urgent
 from cellmesh.protocol.core.store import RecordStore
 
 URGENT_SLOT_COUNT = 2
 EAGER_ATTEMPT_COUNT = 6  # So many successive rounds have an attempt.
 ECHO_ROUNDS = 1.5  # A captured call has mostly had its echo by then.
-CARRIER_PROBABILITY = 0.2  # About ten radios overhear a frame that no relay captures.
+# About ten radios overhear a frame that no relay captures. Those with the best links repeat it.
+CARRIER_MARGINS_DB = (8, 28)
+CARRIER_PROBABILITIES = (0.03, 0.4)
 MAX_CALL_AGE_US = 120 * SECOND_US  # Then repair has taken over.
 
 
@@ -22,7 +28,11 @@ def list_predecessors(store: RecordStore, record: Record, now_us: int) -> list[M
     messages = []
     while isinstance(record, Message) and record.links:
         previous = store.rings[record.owner].get(record.links[0])
-        if previous is None or store.get_created_us(previous) < now_us - MAX_CALL_AGE_US:
+        if previous is None:
+            break
+        # Without a receipt, a direct message may still be queued at a distant relay.
+        max_age_us = GONE_TIMEOUT_US if is_direct(previous.recipient) else MAX_CALL_AGE_US
+        if store.get_created_us(previous) < now_us - max_age_us:
             break
         if previous.body is not None and not store.has_receipt(previous):
             messages.append(previous)
@@ -36,6 +46,7 @@ class UrgentCalls:
         self._state = state
         self._echo_timeout_us = round(ECHO_ROUNDS * grid.round_us)
         self._carried: dict[Key, tuple[Record, int]] = {}  # With the time of its first frame.
+        self.margin_db = 0.0  # Of this radio's best link to a repeater.
         self.attempt_count = 0  # In windows, since the last echo of an own record.
 
     def has_own_call(self) -> bool:
@@ -63,6 +74,7 @@ class UrgentCalls:
                 del self._carried[key]
             elif age_us > self._echo_timeout_us:
                 decay = min(1, 4 * self._echo_timeout_us / age_us) ** 2
-                if self._rng.random() < CARRIER_PROBABILITY * decay:
+                probability = np.interp(self.margin_db, CARRIER_MARGINS_DB, CARRIER_PROBABILITIES)
+                if self._rng.random() < probability * decay:
                     return [record, *list_predecessors(self._state.store, record, now_us)]
         return []

@@ -145,7 +145,9 @@ class Window:
 
     def add_calls(self, body: FrameBody, now_us: int) -> bool:
         """Fill a frame of the urgent report slots; return whether to send it."""
-        if self._context.rng.random() < self.calls.get_probability():
+        # After two rounds, the sender leaves every second one to its carriers.
+        share = 0.5 if self.calls.attempt_count >= 2 else 1
+        if self._context.rng.random() < share * self.calls.get_probability():
             self.add_records(body, now_us)
         for record in () if body.items else self.calls.draw_carried_records(now_us):
             body.add_item(create_update(self._state, record))
