@@ -31,3 +31,8 @@ One more seed, 310007, raised `NodeUnavailableError` [in a fault script](bug-sig
 | `version_regression` | A wiped owner's lack of a cell vouched for an old version | [Fixed](core.md#the-second-round-of-tracing) |
 | `avoidable_gap_notice` | Three causes in the rules of waiting, and timeouts that end seconds after a heal | The three are fixed; the last is [open](core.md#open) |
 | `loss_without_gap_notice` | Twice the checker missed that a message without a body was destroyed. Otherwise repair or a gap timeout had not ended with the run | The checker is fixed. Slow repair is open |
+
+## After the leaner transport
+
+**Question for a cluster:** do the twelve reference scenarios on three seeds, two new valleys and 10,000 fresh seeds of the fault search keep their
+promises with the new transport? That is about 20 core-hours, and this machine also has to run CI.
