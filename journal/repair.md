@@ -72,7 +72,7 @@ Each is compared with a version that gave a message p99 of 54, 43 and 40 s on `m
 
 ## Repair after a ring overflows on several disks
 
-In 32 random runs with 290 messages and a few lost disks, 10 still had repair traffic 15 to 25 minutes after the last fault. Three causes were behind that, and now none has.
+In 32 random runs with 290 messages and a few lost disks, 10 still had repair traffic 15 to 25 minutes after the last fault, even with a first, narrower fix. There were three causes.
 
 - A relay requested evicted messages for which no ring is proof. A tighter bound in `GapPolicy._is_below_ring` gave a loss without a gap notice, so the guess
   now ends only the requests on other nodes' behalf. Those also stop at their longest interval.

@@ -127,8 +127,8 @@ PLANTED_BUGS = (
     PlantedBug(
         "do not link a boot's first message to the previous boot's last",
         "core/outbox.py",
-        "(chain.last_sent, chain.last_recovered)",
-        "(chain.last_recovered,)",
+        "first = chain.last_sent or chain.last_recovered",
+        "first = chain.last_recovered",
     ),
     PlantedBug(
         "skip the direct messages that a channel's readers need",
