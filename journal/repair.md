@@ -83,3 +83,8 @@ In 32 random runs with 290 messages and a few lost disks, 10 still had repair tr
 ## Open
 
 A message that only a radio holds, and that no later one links to, is found only by a relay's random sweep. That took over 700 s in one soak seed.
+
+All 32 runs above were quiet after the fixes. With a later transport, three fail:
+
+- In seeds 18 and 29, messages still cross 15 minutes after the last fault. The rings agree 10 minutes later.
+- In seed 7, a returning reader gets a retained message, and no notice that the checker accepts for an earlier one to the same channel, which every ring has evicted. It is not traced.
