@@ -6,15 +6,16 @@ The aim was a message p99 of 28 s and a position p95 of 180 s on `millbrook`, fr
 
 ## The ledger
 
-Decoded from the frames of a run, for the time after the warm-up.
+Decoded from the frames of a run, for the time after the warm-up: seed 1 cut to 2,100 s before, the whole of seed 3 after.
 
 | | Before | After |
 |---|---|---|
-| Round, cycle | 6.4 s, 188 s | 5.1 s, 190 s |
-| Turn payload, both senders | 1,220 bit/s | 1,260 bit/s |
+| Round, cycle | 6.4 s, 188 s | 4.7 s, 178 s |
+| Turn payload, both senders | 1,220 bit/s | 1,204 bit/s |
+| Its shares: rows; messages; liveness; summaries | 61%; 22%; 4%; 6% | 55%; 21%; 9%; 7% |
 | Share of the nodes that one turn's sender reaches | 35% | 35% |
 | Sends of a direct message; of a channel message | 10; 13 | 10; 13 |
-| Readers with a handheld's fix after 120 s; with a vehicle's | 93%; **79%** | 96%; 96% |
+| Readers with a handheld's fix after 120 s; with a vehicle's | 93%; **79%** | 92%; 91% |
 
 A fix takes 24 bits beside a crew mate's, about 29 on average, and 8 sends. A full row takes 55 bits. A message takes
 about 200 bits, of which 89 were its header. So rows have about 700 bit/s, and a cycle of 190 s is what they can carry.
@@ -80,6 +81,34 @@ With enough room, p95 is the cycle plus a few seconds, and the ranking does not 
 | Only a liveness set that omits an owner counts as its loss; any repeater's route serves for all; a returned radio wants only its own mail | `churn` p99 151 to 46 s, position p95 1,503 to 881 s, with the grid |
 | Lower exposure limits (2.5 and 1.3) | 201 to 189 s, but `surge` p99 73 to 120 s. Not kept. |
 
+## False gone reports on `churn`
+
+Each was at a reader that had been cut off, and whose evidence of some owner was then 510 to 545 s old. Runs of 2,700 s, seeds 2 and 3:
+
+| Build | Reports |
+|---|---|
+| The shorter round, without retries under overload | 24 (seed 3) |
+| Evidence is due a minute earlier, and an omitted owner retries | 7, 1 |
+| A weak reader is taken to miss 72% of the turns, not 55% | 1, 2. Those left were two or three lost reports in a row. |
+| 63%, and an omitted owner takes a window from 330 s | 0, 1 |
+
+This doubles liveness on `millbrook`, from 4% to 9% of the turns, and costs about 20 s of position p95. A wrong answer ranks above that.
+
+## Urgent records
+
+The highest `urgent_delay_s` on `mayday`, cut to 2,300 to 2,700 s:
+
+| Build | Seeds |
+|---|---|
+| First in every turn, out of turn at the front, and in two report slots besides the window | 247, 307 |
+| Radios that overhear it repeat it | 95, 47 |
+| The first relay sends at once; other senders back off to 12% when windows are congested | 42, 49 |
+| A send out of turn counts a quarter; weak senders persist again | 113, 56, 45 |
+
+The median is 13 to 20 s. Once a relay has the call, all readers have it within about 15 s. The tail is the uplink of a weak crew whose repeaters have
+crashed: a window then holds 20 frames and a report slot 13, and five neighbours that repeat the call at once collide with each other.
+So the final build weighs a neighbour by its best link. The 113 s were a call that waited for its sender's earlier direct message, which is now pushed with it.
+
 ## Wrong guesses
 
 - **Heartbeat rows as the carrier of liveness.** They cost 9 bits each where they are scattered, and 125 bit/s in all. They also satisfied
@@ -93,4 +122,5 @@ With enough room, p95 is the cycle plus a few seconds, and the ranking does not 
 - `morning` and `churn`: each new or wiped radio needs about 40 kbit of old messages, headers, statuses and identities. Answers take
   280 bit/s, and positions get what is left. Both marks cannot hold at once with these records.
 - `surge` and `thousand`: messages alone take over half of the turns. A direct message still spreads everywhere, because every relay wants every body.
+- `mayday`'s replies: each gets one send, and then waits up to 10 minutes at the front of its spread. They need a direction.
 - Telemetry gets 3 sends, and reaches half of the readers.
