@@ -38,3 +38,6 @@ One more seed, 310007, raised `NodeUnavailableError` [in a fault script](bug-sig
 promises with the new transport? That is about 20 core-hours, and this machine also has to run CI.
 
 The same cluster answers a second question: are turns of 143 B better overall than 132 B at 640 nodes? `journal/lean-transport.md` has the answer.
+
+The search gave 8 wrong answers in 10,080 seeds, against 31 in 10,150 before. Seeds that end without a message rose from 35 to about 60; 40 of those
+have `wrap_counter`'s backlog. Requests for a dead sender's messages on behalf of others had just been stopped, but 56 of 58 fail with them too.
