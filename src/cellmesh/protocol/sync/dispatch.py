@@ -79,7 +79,7 @@ class FrameDispatcher:
             elif isinstance(item, Summary):
                 self._repair.receive_summary(item, reception, now_us)
             elif isinstance(item, LivenessSet):
-                self._receive_liveness_set(item, frame, now_us)
+                self._receive_liveness_set(item, frame, margin_db, now_us)
             elif isinstance(item, Acknowledgement):
                 self._records.receive_acknowledgement(item, reception, now_us)
             elif isinstance(item, Confirmations):
@@ -118,6 +118,7 @@ class FrameDispatcher:
                 self._uplink.voucher.note_neighbour(sender)
             else:
                 self._uplink.voucher.note_relayed_evidence(sender, origin.time_us)
+            self._uplink.reporter.note_turn()
             self._uplink.admission.note_turn(Congestion in map(type, frame.items))
             exposure = 1.0 if self.relay is None else neighbours.compute_nearness(neighbour)
             if sender in self._grid.initial_colours and self._backbone.has_dependent_radio(now_us):
@@ -148,7 +149,9 @@ class FrameDispatcher:
         """A radio's turn may reach no repeater. Where those are heard, only theirs are proof."""
         return self._backbone.hears_repeater and sender not in self._grid.initial_colours
 
-    def _receive_liveness_set(self, item: LivenessSet, frame: Frame, now_us: int) -> None:
+    def _receive_liveness_set(
+        self, item: LivenessSet, frame: Frame, margin_db: float, now_us: int
+    ) -> None:
         uplink = self._uplink
         if not frame.origin.is_turn:  # A radio vouches for owners whose evidence no turn brings.
             rows = uplink.voucher.receive_vouched_set(item)
@@ -158,7 +161,7 @@ class FrameDispatcher:
         if frame.origin.is_turn:
             if not (is_local := self._is_local_turn(frame.origin.sender)):
                 uplink.voucher.note_set(item)
-            uplink.reporter.note_set(item, is_local)
+            uplink.reporter.note_set(item, is_local, margin_db)
 
     def _receive_reservation(self, address: int, frame: Frame, now_us: int) -> None:
         if frame.origin.is_turn:
@@ -222,15 +225,20 @@ class FrameDispatcher:
                 self._uplink.reporter.note_echo(row, is_local)
                 for cell in filter(None, (row.position, row.telemetry)):
                     state.note_held_elsewhere(cell)
-            elif row.address == origin.sender and row.form and self.relay is not None:
+            elif self.relay is None:
+                continue
+            elif row.address == origin.sender:
                 self._return_lost_cells(row, demand, now_us)
+            elif not origin.is_turn and row.address in self._grid.crews:  # Its own report is weak.
+                self._return_lost_cells(row, demand, now_us)
+                self.relay.note_reader(row.address, False, now_us)
         for cell in state.list_disowned_cells():
             if origin.is_turn and self.relay is None:
                 self._records.offer_record(cell, demand, now_us)
         if self.relay is not None:
             if not self.relay.queue.has_parallel_paths():
                 exposure *= SINGLE_PATH_EXPOSURE
-            self.relay.rows.note_rows(rows, new_rows, exposure, now_us)
+            self.relay.rows.note_rows(rows, new_rows, exposure, now_us, origin.sender)
 
     def _has_unshared_row(self, rows: tuple[Row, ...], sender: int, now_us: int) -> bool:
         """Return whether the parent lacks a held row whose owner can no longer supply it."""

@@ -1,5 +1,6 @@
 """Slotted gossip: wires the components, chooses this node's role, and sends in its slots."""
 
+import statistics
 from enum import Enum, auto
 
 from cellmesh.protocol.access.backbone import Backbone
@@ -17,6 +18,7 @@ from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Framer, OutgoingFrame
 from cellmesh.protocol.sync.liveness import Liveness
 from cellmesh.protocol.sync.offers import SETTLE_ROUNDS, Offers
+from cellmesh.protocol.sync.predecessors import LOCAL_POWER_DBM
 from cellmesh.protocol.sync.queue import FRONT_EXPOSURE
 from cellmesh.protocol.sync.reception import RecordReceiver
 from cellmesh.protocol.sync.relay import Relay
@@ -208,6 +210,7 @@ class Gossip:
         self.uplink.confirmations.relay_count = self._offers.relay_count
         margins_db = self._backbone.list_repeater_margins(now_us)
         self._window.calls.margin_db = max(margins_db, default=0)
+        self.uplink.reporter.median_margin_db = statistics.median(margins_db or [0])
         is_dense = len(margins_db) > MAX_SPARSE_COUNT
         self.uplink.reporter.has_many_repeaters = self._liveness.has_many_repeaters = is_dense
         self._offers.expire_records(now_us)
@@ -301,6 +304,8 @@ class Gossip:
         message_ids = self._fragmenter.list_message_ids(body.items)
         is_shared = activity is Activity.REPORT and Route not in map(type, body.items)
         backoff_db = self._backbone.compute_backoff_db(now_us) if is_shared else 0
+        if frame.is_local:
+            backoff_db = max(backoff_db, context.provisioning.max_tx_power_dbm - LOCAL_POWER_DBM)
         transmission = self._framer.create_transmission(frame, slot, message_ids, backoff_db)
         context.effects.transmission = transmission
         lease_end_us = self._clock.stored_us + CLOCK_LEASE_ROUNDS * grid.round_us
@@ -449,6 +454,7 @@ class Gossip:
         self._turns.peers = peers = self._backbone.list_peers(now_us)
         relays = self._neighbours.list_relays(now_us)
         relay.set_peers(peers, len(relays), len(relays.keys() - self.grid.repeaters))
+        relay.coverage.update_shares(relays if relay.queue.has_parallel_paths() else {})
         self._turns.is_site_pending = (self._context.address, SITE) in self._state.unacknowledged
         if relays:  # Only a relay can echo.
             relay.repeat_own_records(now_us)

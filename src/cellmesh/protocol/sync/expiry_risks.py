@@ -15,22 +15,28 @@ from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, Item, LivenessSet, R
 
 # journal/bug-false-gone.md has the measurements behind these.
 UNIT_RISK_AGE_STEPS = 6  # With older evidence, a reader that is cut off soon reports falsely.
-DOUBLING_STEPS = 1.5
 MAX_AGE_STEPS = 12  # Also stands for no evidence.
-# The audiences. Heartbeats bring evidence to the next relays. Only sets are short enough to be
-# repeated until the weakest readers have it.
-RELAYS, WEAK_READERS = range(2)
-MISS_SHARES = np.array([[0.35], [0.63]])  # Of each audience, in one turn.
+# The audiences. On a single path, evidence has many hops to go, so its risk rises early.
+SINGLE_PATH, PARALLEL_PATHS = range(2)
+PARALLEL_DOUBLING_STEPS = 1.0
+PARALLEL_MISS_SHARE = 0.55
+DOUBLING_STEPS = np.array([[1.5], [PARALLEL_DOUBLING_STEPS]])
+MISS_SHARES = np.array([[0.63], [PARALLEL_MISS_SHARE]])  # Of the weakest readers, in one turn.
+HEARTBEAT_GAIN = 2  # From this risk, an owner gets a heartbeat row of its own.
+UNHEARD_RISK = 0.5  # Of an owner without evidence, whose first row will go out as a new fix.
 
 
 def _compute_risks(ages_steps: ArrayLike) -> NDArray[np.float64]:
-    return np.exp2((np.asarray(ages_steps, np.float64) - UNIT_RISK_AGE_STEPS) / DOUBLING_STEPS)
+    """Return the risks by audience."""
+    excess_steps = np.asarray(ages_steps, np.float64) - UNIT_RISK_AGE_STEPS
+    risks: NDArray[np.float64] = np.exp2(excess_steps / DOUBLING_STEPS)
+    return risks
 
 
 class ExpiryRisks:
     def __init__(self) -> None:
         # By audience and address. Timeouts start at a boot.
-        self._risks = np.full((len(MISS_SHARES), MAX_NODE_COUNT), _compute_risks(1))
+        self._risks = _compute_risks(np.ones(MAX_NODE_COUNT))
         self._step = -1  # Of the mesh clock, at which `_risks` hold.
 
     def note_turn(self, items: Iterable[Item], exposure: float, mesh_us: int) -> None:
@@ -48,15 +54,17 @@ class ExpiryRisks:
         gains = self._risks[:, addresses] - _compute_risks(self._step - steps[addresses])
         self._risks[:, addresses] -= np.maximum(0, gains) * (1 - MISS_SHARES**exposure)
 
+    def note_unheard_owners(self, addresses: NDArray[np.intp]) -> None:
+        """Otherwise each radio that is switched on would call for a round of sets."""
+        self._risks[PARALLEL_PATHS, addresses] = UNHEARD_RISK
+
     def compute_gains(
         self, audience: int, steps: NDArray[np.int64], frame_step: int
     ) -> NDArray[np.float64]:
         """Return the risks that evidence of `steps` would remove. A step of -1 is no evidence."""
         self._advance_to(frame_step)
-        ages_steps = np.minimum(frame_step - steps, MAX_AGE_STEPS)
-        gains: NDArray[np.float64] = self._risks[audience, : len(steps)] - _compute_risks(
-            ages_steps
-        )
+        risks = _compute_risks(np.minimum(frame_step - steps, MAX_AGE_STEPS))
+        gains: NDArray[np.float64] = self._risks[audience, : len(steps)] - risks[audience]
         return gains.clip(min=0)
 
     def _advance_to(self, step: int) -> None:

@@ -13,7 +13,12 @@ from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
-from cellmesh.protocol.sync.expiry_risks import RELAYS, WEAK_READERS, ExpiryRisks
+from cellmesh.protocol.sync.expiry_risks import (
+    HEARTBEAT_GAIN,
+    PARALLEL_PATHS,
+    SINGLE_PATH,
+    ExpiryRisks,
+)
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 
@@ -26,6 +31,7 @@ SAFE_AGE_STEPS = 4  # Newer sets are sent less often: the rows have brought near
 # range would report owners as gone after half of the timeout.
 URGENT_AGE_STEPS = 6
 MIN_GAIN_PER_BIT = 0.1  # The expiry risk that a set without ages must remove.
+PARALLEL_GAIN_PER_BIT = 0.3  # The same among many relays, where each bit displaces a part of a fix.
 EXCEPTION_SIZE_BITS = 5  # Beside the logarithm of the distance to the previous one.
 LAG_SIZE_BITS = 3  # Of those. A set in which no exception has a lag omits them.
 HEADER_SIZE_BITS = 28
@@ -78,6 +84,7 @@ class Liveness:
         self._state = state
         self._grid = get_slot_grid(context.network)
         self.has_many_repeaters = False  # In range of this node.
+        self.has_parallel_paths = False
         self.risks = ExpiryRisks()
         self._merged_masks: dict[int, int] = {}  # By step: the owners that sets have dated to it.
         self._sent_steps: NDArray[np.int64] | None = None  # By owner, of the last exact set.
@@ -170,17 +177,22 @@ class Liveness:
     def compute_gains(self, now_us: int) -> NDArray[np.float64]:
         """Return, by address, the expiry risk that this node's evidence would remove."""
         frame_step = (now_us + self._clock.offset_us) // LIVENESS_STEP_US
-        return self.risks.compute_gains(RELAYS, self._compute_steps(now_us), frame_step)
+        steps = self._compute_steps(now_us)
+        if now_us > GONE_TIMEOUT_US:  # Until then, this node may just not have heard of them.
+            self.risks.note_unheard_owners(np.flatnonzero(steps < 0))
+        return self.risks.compute_gains(PARALLEL_PATHS, steps, frame_step)
 
     def _add_partial_set(
         self, body: FrameBody, steps: NDArray[np.int64], max_size_bits: int
     ) -> bool:
         """Add the set without ages that removes the most risk for each bit; return whether any."""
         frame_step = body.origin.time_us // LIVENESS_STEP_US
-        best_gain, best_choice = MIN_GAIN_PER_BIT, None
+        audience, best_gain, max_gain, best_choice = SINGLE_PATH, MIN_GAIN_PER_BIT, np.inf, None
+        if self.has_parallel_paths:  # A few owners at a high risk do not pay for a whole set.
+            audience, best_gain, max_gain = PARALLEL_PATHS, PARALLEL_GAIN_PER_BIT, HEARTBEAT_GAIN
         for step in range(max(0, frame_step - MAX_AGE_STEPS + 1), frame_step):
             set_steps = np.where(steps < step, -1, step)
-            gains = self.risks.compute_gains(WEAK_READERS, set_steps, frame_step)
+            gains = self.risks.compute_gains(audience, set_steps, frame_step).clip(max=max_gain)
             if gains.sum() <= best_gain * HEADER_SIZE_BITS:
                 continue
             size_bits = _estimate_size_bits(set_steps, step)

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.core.records import Key, Message, Receipt, Record, is_urgent
+from cellmesh.protocol.sync.direction import Heading
 
 PATH_SEND_COUNT = 14
 MIN_PATH_RETRY_COUNT = 2
@@ -36,6 +37,12 @@ class QueuedItem:
     retry_count: float = 0  # How often it may yet be sent for the peers that are not holders.
     has_had_window: bool = False
     offset: int = 0  # Of its next fragment.
+    heading: Heading | None = None
+
+    @property
+    def is_astray(self) -> bool:
+        """A send by this relay would bring it no nearer to its readers."""
+        return self.heading is not None and self.demand <= 0 and not self.heading.is_useful()
 
     @property
     def is_repeat(self) -> bool:
@@ -70,9 +77,9 @@ class GossipQueue:
 
     def push_record(
         self, record: Record, limit: float, created_us: int, now_us: int, has_priority: bool = False
-    ) -> None:
+    ) -> QueuedItem:
         self._items.pop(record.key, None)
-        self._items[record.key] = QueuedItem(
+        self._items[record.key] = item = QueuedItem(
             record,
             now_us,
             created_us + FRESH_ROUNDS * self._round_us,
@@ -81,6 +88,7 @@ class GossipQueue:
             is_urgent=has_priority,
             retry_count=self._retry_count,
         )
+        return item
 
     def request_record(self, record: Record, demand: float, now_us: int) -> None:
         item = self._items.setdefault(record.key, QueuedItem(record, now_us))
@@ -106,6 +114,8 @@ class GossipQueue:
             item.exposure += exposure
             item.demand -= exposure
             item.is_overheard |= exposure > 0
+            if item.heading and exposure:
+                item.heading.note_send(sender)
             self.note_holder(record.key, sender)
 
     def note_send(self, item: QueuedItem, share: float) -> None:
@@ -163,6 +173,7 @@ class GossipQueue:
         for key, item in list(self._items.items()):
             is_sole_copy = item.is_pushed and not item.is_overheard
             is_at_front = item.is_pushed and item.exposure < FRONT_EXPOSURE
+            is_at_front |= item.heading is not None and not (item.is_sent or item.is_astray)
             is_at_front &= isinstance(item.record, Message) and item.limit > 1
             if not item.is_sent and (is_sole_copy or is_at_front or self._is_needed_on_path(item)):
                 item.queued_us = now_us  # No other node may send it, so it waits for room.
@@ -184,6 +195,7 @@ class GossipQueue:
         fresh_items.sort(
             key=lambda item: (
                 not (item.is_lost or item.offset),
+                item.is_astray,
                 item.is_repeat,
                 isinstance(item.record, Receipt) and self.has_parallel_paths(),
                 item.exposure >= FRONT_EXPOSURE and self.has_parallel_paths(),
@@ -220,8 +232,8 @@ def _interleave_owners(items: list[QueuedItem]) -> list[QueuedItem]:
     """Return `items` in round robin among their owners, so that no backlog delays other owners."""
     counts: Counter[tuple[int, bool]] = Counter()
 
-    def count_owner_items(item: QueuedItem) -> tuple[bool, int]:
+    def count_owner_items(item: QueuedItem) -> tuple[bool, bool, int]:
         counts[item.record.owner, item.is_repeat] += 1
-        return item.is_repeat, counts[item.record.owner, item.is_repeat]
+        return item.is_repeat, item.is_astray, counts[item.record.owner, item.is_repeat]
 
     return sorted(items, key=count_owner_items)

@@ -4,6 +4,7 @@ from collections import deque
 from itertools import chain
 
 from cellmesh.protocol.access.contention import WindowGrants
+from cellmesh.protocol.access.coverage import Coverage
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
@@ -24,6 +25,7 @@ from cellmesh.protocol.core.records import (
 )
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.acknowledgements import PendingAcknowledgements
+from cellmesh.protocol.sync.direction import create_heading
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame
 from cellmesh.protocol.sync.index import list_topics
@@ -102,7 +104,8 @@ class Relay:
         self.queue = GossipQueue(grid)
         self.acknowledgements = PendingAcknowledgements(state.store)
         self.grants = WindowGrants(grid)
-        self.rows = RowSelector(context, grid, state)
+        self.coverage = Coverage(context.address, grid, state.store)
+        self.rows = RowSelector(context, grid, state, self.coverage)
 
     def has_backlog(self) -> bool:
         """A repeater's radios also wait for the messages that all its peers already hold."""
@@ -113,6 +116,7 @@ class Relay:
     def set_peers(self, peers: set[int], relay_count: int, radio_count: int) -> None:
         self.queue.set_peers(peers, relay_count, radio_count)
         self._relay_count = relay_count
+        self._liveness.has_parallel_paths = self.queue.has_parallel_paths()
         self.rows.is_single_path = not self.queue.has_parallel_paths()
 
     def note_sender(self, sender: int, session_id: int, now_us: int) -> None:
@@ -125,9 +129,12 @@ class Relay:
         is_returned = (
             session_id != last_session_id or now_us > heard_us + self._state.presence.catch_up_us
         )
+        self.note_reader(sender, is_returned, now_us)
+
+    def note_reader(self, address: int, is_returned: bool, now_us: int) -> None:
         if is_returned:
             self.rows.note_returned_reader(now_us)
-        if (member := self._state.directory.get_member(sender)) is None:
+        if (member := self._state.directory.get_member(address)) is None:
             return
         for topic in map_recipient_names(self._context.network, member):
             self._topics_us[topic] = now_us
@@ -189,7 +196,8 @@ class Relay:
             limit = URGENT_EXPOSURE
         # An earlier message may arrive after the urgent one, whose readers then wait for it.
         has_priority = is_urgent(record) or queue.has_urgent_successor(record)
-        queue.push_record(record, limit, created_us, now_us, has_priority)
+        item = queue.push_record(record, limit, created_us, now_us, has_priority)
+        item.heading = create_heading(self._context, store, self.coverage, record)
 
     def offer_record(self, record: Record, demand: float, now_us: int) -> None:
         if (
@@ -418,6 +426,8 @@ class Relay:
             if body.add_item(update, item_purpose, item_reserve_bits):
                 item.offset = 0
                 self.queue.note_send(item, 1)
+                if item.heading:
+                    item.heading.note_send(self._context.address)
                 if isinstance(item.record, Message):
                     self._add_headers(body, item.record, item_purpose, item_reserve_bits)
             elif body.count_bits(update) > max_whole_bits and (

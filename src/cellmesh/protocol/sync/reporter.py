@@ -5,16 +5,17 @@ from cellmesh.protocol.context import SECOND_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import Cell, is_newer_cell
-from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row
+from cellmesh.protocol.core.rows import TICK_US, Form, Row
 from cellmesh.protocol.sync.liveness import MAX_AGE_STEPS, SAFE_AGE_STEPS
-from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, PREDECESSOR_COUNT, LivenessSet
+from cellmesh.protocol.sync.predecessors import Predecessors
+from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 
 # A full row is twice as long as a fix. Each this much of a cycle adds a cycle between full rows.
 FULL_ROW_CYCLE_US = 35 * SECOND_US
 MAX_FULL_ROW_CYCLE_COUNT = 5
 HEARTBEAT_CYCLES = 0.6  # Under the shortest time between two of an owner's slots, after rounding.
 MAX_UNECHOED_COUNT = 3  # At a capture rate of 80%, under 1% of the owners lose so many by chance.
-MIN_RETRY_ROW_COUNT = 100  # With fewer in a lap's turns, a captured report may have had no echo.
+MIN_RETRY_ROW_COUNT = 13  # With fewer in the average turn, a captured report may have had no echo.
 FULL_ROW_GROUP_SIZE = 16  # So many successive owners share the cycle of their full rows.
 FIRST_SET_US = (MAX_AGE_STEPS + 2) * LIVENESS_STEP_US  # In a cold start, most echoes come by then.
 SPREAD_US = 2 * LIVENESS_STEP_US  # Of evidence, to the weakest readers of a large mesh.
@@ -29,32 +30,40 @@ class Reporter:
         # Only where owners share slots do the predecessors' fixes need the room of a full row.
         cycle_count = round(min(grid.cycle_us / FULL_ROW_CYCLE_US, grid.lane_count))
         self._full_row_cycle_count = min(max(1, cycle_count), MAX_FULL_ROW_CYCLE_COUNT)
+        crew = grid.crews.get(context.address)
+        self._full_row_phase = (crew.start if crew else context.address) // FULL_ROW_GROUP_SIZE
         interval_us = HEARTBEAT_CYCLES * grid.cycle_us
         self._heartbeat_tick_count = round(interval_us / TICK_US + 0.5)
         self._echoed_tick = -1
         self._omitted_tick = -1  # Of the newest liveness set that has omitted this owner.
         self.has_many_repeaters = False  # Their turns may have no room for echoes.
+        self.median_margin_db = 0.0  # Of their turns.
         self._propagated_tick = -1  # The same, without the echoes that may not have left this area.
-        self._predecessor_reports: dict[int, tuple[Row, int]] = {}
+        self.predecessors = Predecessors(context, grid, state)
         self._echoed_position: Cell | None = None
         self._echoed_full_row: Row | None = None
         self._is_full_row_due = False
         self._is_full_row_lost = False  # Then the next cycle has another, once.
         self._relayed_row_count = 0  # Of any owner's rows with cells, in the turns since an echo.
-        self._cycle_row_count = 0  # The same, since the last report.
+        self._spare_row_count = (
+            0  # Since the last report, beyond `MIN_RETRY_ROW_COUNT` in each turn.
+        )
         self._partial_echo_count = 0  # Successive reports whose telemetry no echo had.
         self.fix_us = 0  # When the client last wrote a position, changed or not.
         self.unechoed_row: Row | None = None  # The last report.
 
     def start_cycle(self, slot: int) -> None:
         # Staggered by address: by each owner's own timer, full rows would coincide.
-        phase = self._grid.get_cycle(self._address, slot) + self._address // FULL_ROW_GROUP_SIZE
+        phase = self._grid.get_cycle(self._address, slot) + self._full_row_phase
         self._is_full_row_due |= phase % self._full_row_cycle_count == 0 or self._is_full_row_lost
-        self._is_full_row_lost, self._cycle_row_count = False, 0
+        self._is_full_row_lost, self._spare_row_count = False, 0
+
+    def note_turn(self) -> None:
+        self._spare_row_count -= MIN_RETRY_ROW_COUNT
 
     def note_relayed_rows(self, row_count: int) -> None:
         self._relayed_row_count += row_count
-        self._cycle_row_count += row_count
+        self._spare_row_count += row_count
 
     def choose_row(self, now_us: int) -> Row | None:
         """Return the row that is due, if any."""
@@ -96,7 +105,7 @@ class Reporter:
     def needs_retry(self) -> bool:
         """Return whether the last report seems lost. Lost telemetry first waits for a cycle."""
         row = self.unechoed_row
-        if self.has_many_repeaters and self._cycle_row_count < MIN_RETRY_ROW_COUNT:
+        if self.has_many_repeaters and self._spare_row_count <= 0:
             return False
         return row is not None and (
             row.tick > self._echoed_tick + 1
@@ -116,33 +125,22 @@ class Reporter:
         if not is_local:
             self._propagated_tick = max(self._propagated_tick, tick)
 
-    def note_set(self, item: LivenessSet, is_local: bool) -> None:
-        """Take a relay's liveness set."""
+    def note_set(self, item: LivenessSet, is_local: bool, margin_db: float) -> None:
+        """Take a relay's liveness set. A distant relay may omit a report that is on its way."""
         lag = 0 if item.mask >> self._address & 1 else dict(item.exceptions).get(self._address)
         step_tick_count = LIVENESS_STEP_US // TICK_US
         if lag or item.mask >> self._address & 1:
             self.note_evidence((item.step - (lag or 0)) * step_tick_count, is_local)
-        if not item.mask >> self._address & 1 and (
-            lag is not None or self._address >= self._grid.owner_count
+        if (
+            not item.mask >> self._address & 1
+            and (lag is not None or self._address >= self._grid.owner_count)
+            and margin_db >= self.median_margin_db
+            and item.step * step_tick_count > self._echoed_tick
         ):
             self._omitted_tick = max(self._omitted_tick, item.step * step_tick_count)
 
-    def note_report(self, rows: tuple[Row, ...], now_us: int) -> None:
-        for row in rows:
-            if 0 < self._address - row.address <= PREDECESSOR_COUNT:
-                self._predecessor_reports[row.address] = (row, now_us)
-
     def list_predecessor_rows(self, now_us: int) -> tuple[Row, ...]:
-        """Return the rows of the last slots, which a relay may capture from this owner instead."""
-        rows = []
-        for _, (row, heard_us) in sorted(self._predecessor_reports.items()):
-            if now_us - heard_us < 2 * self._grid.round_us:
-                fix = self._state.get_row(row.address, Form.FIX, now_us)
-                is_new = fix.position is not None and (
-                    fix.position.stamp // TICK_MS > row.tick - 2 * self._heartbeat_tick_count - 1
-                )
-                rows.append(fix if is_new else Row(row.address, Form.HEARTBEAT, row.tick))
-        return tuple(rows)
+        return self.predecessors.list_rows(2 * self._heartbeat_tick_count, now_us)
 
     def note_echo(self, row: Row, is_local: bool = False) -> None:
         self.note_evidence(row.tick, is_local)

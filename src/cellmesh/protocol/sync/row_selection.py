@@ -11,6 +11,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from cellmesh.protocol.access.coverage import Coverage
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import SECOND_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
@@ -18,7 +19,9 @@ from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import POSITION, Cell
 from cellmesh.protocol.core.rows import TICK_US, Form, Row
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+from cellmesh.protocol.sync.expiry_risks import HEARTBEAT_GAIN
 from cellmesh.protocol.sync.reporter import MAX_FULL_ROW_CYCLE_COUNT
+from cellmesh.protocol.sync.row_spread import RowSpread
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Rows
 
@@ -31,7 +34,7 @@ HEARTBEAT_DOUBLING_US = 135 * SECOND_US  # So unsent evidence outranks a fix aft
 EXPIRY_RISK_WEIGHT = 12  # From a risk of 1, a heartbeat outranks the fixes of an overload.
 TELEMETRY_WEIGHT = 0.1  # For each cycle since the previous change, up to the longest interval.
 UNCHANGED_WEIGHT = 0.03  # Of a full row that only lets restarted readers vouch for their copies.
-STILL_WEIGHT = 0.2  # The same for an unchanged position, while a reader has just returned.
+STILL_WEIGHT = 0.35  # The same for an unchanged position, while a reader has just returned.
 NEIGHBOUR_GAIN = 1.6  # A row beside another costs half as much, so it may go along with that one.
 AGEING_FACTOR = 0.5  # Applies over a cycle, by which time a row is about to be replaced.
 REQUESTED_LAG = 0.5
@@ -51,10 +54,13 @@ PATH_REFRESH_LAG = 0.002  # For each turn: every full row is due again after 30 
 
 
 class RowSelector:
-    def __init__(self, context: NodeContext, grid: SlotGrid, state: NodeState) -> None:
+    def __init__(
+        self, context: NodeContext, grid: SlotGrid, state: NodeState, coverage: Coverage
+    ) -> None:
         self._address = context.address
         self._grid = grid
         self._state = state
+        self._spread = RowSpread(context.address, coverage)
         self._lags = [[DUE_LAG] * MAX_NODE_COUNT for _ in Form]
         self._min_heartbeat_lags = np.zeros(MAX_NODE_COUNT)
         # Evidence is needed a few times in the timeout, however short the cycle is.
@@ -69,7 +75,12 @@ class RowSelector:
         self._returned_us = 0  # When a reader last booted, or returned from a long absence.
 
     def note_rows(
-        self, rows: Sequence[Row], new_rows: Sequence[Row], exposure: float, now_us: int
+        self,
+        rows: Sequence[Row],
+        new_rows: Sequence[Row],
+        exposure: float,
+        now_us: int,
+        sender: int = -1,
     ) -> None:
         heartbeat_lags, fix_lags, full_lags = self._lags
         heartbeat_weight, unchanged_weight = HEARTBEAT_WEIGHT, UNCHANGED_WEIGHT
@@ -84,7 +95,7 @@ class RowSelector:
                 self._positions[address], self.changed_us = position, now_us
                 fix_lags[address] += 1
             elif not self.is_single_path:
-                fix_lags[address] = max(fix_lags[address], STILL_WEIGHT * is_still_weighted)
+                fix_lags[address] += STILL_WEIGHT * is_still_weighted
             elif is_still_weighted:
                 fix_lags[address] += PATH_STILL_WEIGHT
             else:
@@ -101,7 +112,8 @@ class RowSelector:
                     weight = 1
                 full_lags[address] += weight if telemetry != previous else unchanged_weight
         factor = MISS_SHARE**exposure
-        for address, form, tick, position, _, _, _ in rows:
+        factors = self._spread.note_rows(rows, new_rows, sender if exposure else -1)
+        for index, (address, form, tick, position, _, _, _) in enumerate(rows):
             if tick > self._ticks[address]:
                 advance_us = (tick - self._ticks[address]) * TICK_US
                 if advance_us >= GONE_TIMEOUT_US:
@@ -118,8 +130,8 @@ class RowSelector:
                 lags[address] = max(lags[address], ECHO_LAG)
                 self._reported_us[address] = now_us
             heartbeat_lags[address] *= factor
-            for lags in self._lags[1 : form + 1]:
-                lags[address] *= factor
+            for each in range(Form.FIX, form + 1):
+                self._lags[each][address] *= factors[each][index] if factors else factor
 
     def note_returned_reader(self, now_us: int) -> None:
         """After a boot or a gone timeout, a reader shows old cells only from a new row."""
@@ -137,7 +149,9 @@ class RowSelector:
     def set_evidence_gains(self, gains: NDArray[np.float64]) -> None:
         """Prefer the few owners that are about to expire. Sets leave them out, or lack the room."""
         self._min_heartbeat_lags[:] = 0
-        self._min_heartbeat_lags[: len(gains)] = EXPIRY_RISK_WEIGHT * gains * (gains > 1)
+        self._min_heartbeat_lags[: len(gains)] = (
+            EXPIRY_RISK_WEIGHT * gains * (gains > HEARTBEAT_GAIN)
+        )
 
     def count_overdue_owners(self) -> int:
         """Return of how many owners two reports or more have not been passed on."""
@@ -170,7 +184,7 @@ class RowSelector:
         count = bisect.bisect(counts, body.free_bits, key=lambda n: count_row_bits(body, rows[:n]))
         if sent_rows := _merge_rows(rows[:count]):
             body.add_item(Rows(sent_rows))
-            self.note_rows(sent_rows, (), 1, now_us)
+            self.note_rows(sent_rows, (), 1, now_us, self._address)
         turn = self._grid.count_slots(SlotKind.TURN, slot)
         self._sent_rows = {
             key: each

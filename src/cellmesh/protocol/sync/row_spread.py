@@ -1,0 +1,51 @@
+"""In which zones the readers still lack each owner's newest row, as one repeater estimates it.
+
+Turns from the west then leave a row's lag high at a repeater whose readers are in the east.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from cellmesh.protocol.access.coverage import Coverage
+from cellmesh.protocol.core.rows import Form, Row
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+
+# Of the readers that are nearer to an owner than the first relay heard with its row. The others
+# got it from the turns that brought it to that relay.
+UPSTREAM_MISS_SHARE = 0.4
+
+
+class RowSpread:
+    def __init__(self, address: int, coverage: Coverage) -> None:
+        self._address = address
+        self._coverage = coverage
+        # By form, owner and zone. Only their ratios matter, so each row has a weighted mean of 1.
+        self._miss_shares = np.ones((len(Form), MAX_NODE_COUNT, len(coverage.points)), np.float32)
+
+    def note_rows(
+        self, rows: Sequence[Row], new_rows: Sequence[Row], sender: int
+    ) -> list[list[float]] | None:
+        """Return, by form and row, the factor of its lag. None means that there is no estimate."""
+        coverage, zone = self._coverage, self._coverage.zones.get(sender)
+        if not (coverage.zones and rows):
+            return None
+        for row in new_rows:
+            shares = self._miss_shares[: row.form + 1, row.address]
+            shares[:] = 1
+            if zone is not None and row.position is not None:
+                distances = abs(coverage.points - complex(*row.position.value))
+                shares[:, distances < distances[zone]] = UPSTREAM_MISS_SHARE
+        if zone is None:
+            return None
+        addresses = [row.address for row in rows]
+        weights = coverage.shares[coverage.zones[self._address]]
+        old_shares = self._miss_shares[:, addresses]
+        new_shares = old_shares * (1 - coverage.shares[zone])
+        factors = new_shares @ weights / weights.sum()
+        is_sent = np.arange(len(Form))[:, None] <= [row.form for row in rows]
+        self._miss_shares[:, addresses] = np.where(
+            is_sent[..., None], new_shares / factors[..., None], old_shares
+        )
+        result: list[list[float]] = np.minimum(factors, 1).tolist()
+        return result
