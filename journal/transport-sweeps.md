@@ -1,0 +1,5 @@
+# Sweeps of the transport on several machines
+
+**Question:** what does each of crew reports, zone coverage, message direction and the price of liveness gain by itself,
+on three seeds, and does the cheaper liveness cause false gone reports? One 640-node hour takes 12 minutes of a core, and a
+sweep is about 100 of them, so one machine cannot answer that in a day's work. Each sweep used 8-core machines, one run to a core.
