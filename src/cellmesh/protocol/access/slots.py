@@ -11,20 +11,15 @@ from enum import Enum, auto
 from functools import lru_cache
 from itertools import accumulate
 
-from cellmesh.protocol.access.crews import list_crews
 from cellmesh.protocol.context import SYNC_DURATION_US
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US, SHUTDOWN_NOTICE_US
 from cellmesh.protocol.provisioning import Network, NodeKind, RadioSettings
-from cellmesh.protocol.wire.frames import CREW_PREDECESSOR_COUNT, PREDECESSOR_COUNT
 
 # journal/slot-grid.md and journal/lean-transport.md have the measurements behind these.
 MIN_REPORT_COUNT = 2
 REPORT_COUNT = 4  # In a round, unless the slots hold too many owners.
 ROUND_REPORT_COUNT = 17  # The turns of a round can spread so many reports.
 REPORT_SIZE_BYTES = 22  # The envelope takes 10; a full row, or a fix with three predecessors, 12.
-CREW_REPORT_SIZE_BYTES = 33  # Holds the fixes of most of a crew.
-CREW_LANE_GAIN = 0.3  # If all owners are in crews, most of whose members report at low power.
-MIN_CREW_SHARE = 0.3  # Of the owners. With fewer, the added lanes do not pay for the longer slots.
 WINDOW_SIZE_BYTES = 49  # Holds about nineteen in twenty field messages whole.
 TURN_COUNT = 3
 MIN_TURN_SIZE_BYTES = 110  # Below this, the preamble and the headers take over a third of a turn.
@@ -74,13 +69,7 @@ class SlotGrid:
         self.initial_colours = {
             key: index % self.colour_count for index, key in enumerate(shuffled)
         }
-        # By member. Crews help only where several owners share a slot.
-        self.crews = {address: crew for crew in list_crews(network) for address in crew}
-        if self.lane_count < 2 or len(self.crews) < MIN_CREW_SHARE * self.owner_count:
-            self.crews = {}
-        self.predecessor_count = CREW_PREDECESSOR_COUNT if self.crews else PREDECESSOR_COUNT
-        sharer_count = self.lane_count * (1 + CREW_LANE_GAIN * len(self.crews) / self.owner_count)
-        self._cycle_report_count = max(REPORT_COUNT, math.ceil(self.owner_count / sharer_count))
+        self._cycle_report_count = max(REPORT_COUNT, math.ceil(self.owner_count / self.lane_count))
         row_size_bytes = ROW_SIZE_BYTES * self.lane_count * self.report_count
         load_size_bytes = max(row_size_bytes, OWNER_SIZE_BYTES * self.owner_count)
         size_bytes = round(TURN_BASE_SIZE_BYTES + load_size_bytes)
@@ -103,9 +92,8 @@ class SlotGrid:
         self.gap_timeout_us = min(gap_timeout_us, GONE_TIMEOUT_US)
 
     def _lay_out_round(self, radio: RadioSettings, turn_count: int, turn_size_bytes: int) -> None:
-        report_size_bytes = CREW_REPORT_SIZE_BYTES if self.crews else REPORT_SIZE_BYTES
         self.airtimes_us = airtimes_us = {
-            SlotKind.REPORT: radio.airtime_us[report_size_bytes],
+            SlotKind.REPORT: radio.airtime_us[REPORT_SIZE_BYTES],
             SlotKind.WINDOW: radio.airtime_us[WINDOW_SIZE_BYTES],
             SlotKind.TURN: radio.airtime_us[turn_size_bytes],
         }

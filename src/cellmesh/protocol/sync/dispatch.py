@@ -225,13 +225,8 @@ class FrameDispatcher:
                 self._uplink.reporter.note_echo(row, is_local)
                 for cell in filter(None, (row.position, row.telemetry)):
                     state.note_held_elsewhere(cell)
-            elif self.relay is None:
-                continue
-            elif row.address == origin.sender:
+            elif row.address == origin.sender and row.form and self.relay is not None:
                 self._return_lost_cells(row, demand, now_us)
-            elif not origin.is_turn and row.address in self._grid.crews:  # Its own report is weak.
-                self._return_lost_cells(row, demand, now_us)
-                self.relay.note_reader(row.address, False, now_us)
         for cell in state.list_disowned_cells():
             if origin.is_turn and self.relay is None:
                 self._records.offer_record(cell, demand, now_us)

@@ -18,7 +18,6 @@ from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Framer, OutgoingFrame
 from cellmesh.protocol.sync.liveness import Liveness
 from cellmesh.protocol.sync.offers import SETTLE_ROUNDS, Offers
-from cellmesh.protocol.sync.predecessors import LOCAL_POWER_DBM
 from cellmesh.protocol.sync.queue import FRONT_EXPOSURE
 from cellmesh.protocol.sync.reception import RecordReceiver
 from cellmesh.protocol.sync.relay import Relay
@@ -304,8 +303,6 @@ class Gossip:
         message_ids = self._fragmenter.list_message_ids(body.items)
         is_shared = activity is Activity.REPORT and Route not in map(type, body.items)
         backoff_db = self._backbone.compute_backoff_db(now_us) if is_shared else 0
-        if frame.is_local:
-            backoff_db = max(backoff_db, context.provisioning.max_tx_power_dbm - LOCAL_POWER_DBM)
         transmission = self._framer.create_transmission(frame, slot, message_ids, backoff_db)
         context.effects.transmission = transmission
         lease_end_us = self._clock.stored_us + CLOCK_LEASE_ROUNDS * grid.round_us

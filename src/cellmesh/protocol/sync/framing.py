@@ -28,7 +28,6 @@ class Frame(NamedTuple):
 class OutgoingFrame(NamedTuple):
     has_clock: bool
     body: FrameBody
-    is_local: bool = False  # It is only for the sender's crew.
 
 
 class Framer:
@@ -98,6 +97,5 @@ class Framer:
         return Frame(origin, slot, items)
 
     def _create_origin(self, sender: int, session_id: int, slot: int) -> FrameOrigin:
-        grid = self._grid
-        time_us, is_turn = grid.get_deadline_us(slot), grid.get_kind(slot) is SlotKind.TURN
-        return FrameOrigin(sender, session_id, time_us, is_turn, grid.predecessor_count)
+        is_turn = self._grid.get_kind(slot) is SlotKind.TURN
+        return FrameOrigin(sender, session_id, self._grid.get_deadline_us(slot), is_turn)

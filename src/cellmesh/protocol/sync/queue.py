@@ -17,6 +17,7 @@ PATH_SEND_COUNT = 14
 MIN_PATH_RETRY_COUNT = 2
 URGENT_EXPOSURE = 6.0  # Twice the limit of a message.
 FRONT_EXPOSURE = 0.7  # Below this, no near relay has sent the record, so its spread ends here.
+ASTRAY_SHARE = 1.0
 FRESH_ROUNDS = 20  # A pushed record that is younger than this goes before the answers.
 
 
@@ -184,7 +185,8 @@ class GossipQueue:
             if not (
                 item.demand > 0
                 or item.offset
-                or item.limit - item.exposure > waited_us / self._ageing_us
+                or item.limit * (ASTRAY_SHARE if item.is_astray else 1) - item.exposure
+                > waited_us / self._ageing_us
                 or (is_awaiting_relay and waited_us < self._retry_timeout_us)
             ):
                 del self._items[key]

@@ -129,12 +129,9 @@ class Relay:
         is_returned = (
             session_id != last_session_id or now_us > heard_us + self._state.presence.catch_up_us
         )
-        self.note_reader(sender, is_returned, now_us)
-
-    def note_reader(self, address: int, is_returned: bool, now_us: int) -> None:
         if is_returned:
             self.rows.note_returned_reader(now_us)
-        if (member := self._state.directory.get_member(address)) is None:
+        if (member := self._state.directory.get_member(sender)) is None:
             return
         for topic in map_recipient_names(self._context.network, member):
             self._topics_us[topic] = now_us

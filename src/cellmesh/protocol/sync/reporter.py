@@ -5,10 +5,9 @@ from cellmesh.protocol.context import SECOND_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import Cell, is_newer_cell
-from cellmesh.protocol.core.rows import TICK_US, Form, Row
+from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row
 from cellmesh.protocol.sync.liveness import MAX_AGE_STEPS, SAFE_AGE_STEPS
-from cellmesh.protocol.sync.predecessors import Predecessors
-from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
+from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, PREDECESSOR_COUNT, LivenessSet
 
 # A full row is twice as long as a fix. Each this much of a cycle adds a cycle between full rows.
 FULL_ROW_CYCLE_US = 35 * SECOND_US
@@ -30,8 +29,6 @@ class Reporter:
         # Only where owners share slots do the predecessors' fixes need the room of a full row.
         cycle_count = round(min(grid.cycle_us / FULL_ROW_CYCLE_US, grid.lane_count))
         self._full_row_cycle_count = min(max(1, cycle_count), MAX_FULL_ROW_CYCLE_COUNT)
-        crew = grid.crews.get(context.address)
-        self._full_row_phase = (crew.start if crew else context.address) // FULL_ROW_GROUP_SIZE
         interval_us = HEARTBEAT_CYCLES * grid.cycle_us
         self._heartbeat_tick_count = round(interval_us / TICK_US + 0.5)
         self._echoed_tick = -1
@@ -39,22 +36,20 @@ class Reporter:
         self.has_many_repeaters = False  # Their turns may have no room for echoes.
         self.median_margin_db = 0.0  # Of their turns.
         self._propagated_tick = -1  # The same, without the echoes that may not have left this area.
-        self.predecessors = Predecessors(context, grid, state)
+        self._predecessor_reports: dict[int, tuple[Row, int]] = {}
         self._echoed_position: Cell | None = None
         self._echoed_full_row: Row | None = None
         self._is_full_row_due = False
         self._is_full_row_lost = False  # Then the next cycle has another, once.
         self._relayed_row_count = 0  # Of any owner's rows with cells, in the turns since an echo.
-        self._spare_row_count = (
-            0  # Since the last report, beyond `MIN_RETRY_ROW_COUNT` in each turn.
-        )
+        self._spare_row_count = 0  # Since the last report, beyond the minimum of each turn.
         self._partial_echo_count = 0  # Successive reports whose telemetry no echo had.
         self.fix_us = 0  # When the client last wrote a position, changed or not.
         self.unechoed_row: Row | None = None  # The last report.
 
     def start_cycle(self, slot: int) -> None:
         # Staggered by address: by each owner's own timer, full rows would coincide.
-        phase = self._grid.get_cycle(self._address, slot) + self._full_row_phase
+        phase = self._grid.get_cycle(self._address, slot) + self._address // FULL_ROW_GROUP_SIZE
         self._is_full_row_due |= phase % self._full_row_cycle_count == 0 or self._is_full_row_lost
         self._is_full_row_lost, self._spare_row_count = False, 0
 
@@ -139,8 +134,22 @@ class Reporter:
         ):
             self._omitted_tick = max(self._omitted_tick, item.step * step_tick_count)
 
+    def note_report(self, rows: tuple[Row, ...], now_us: int) -> None:
+        for row in rows:
+            if 0 < self._address - row.address <= PREDECESSOR_COUNT:
+                self._predecessor_reports[row.address] = (row, now_us)
+
     def list_predecessor_rows(self, now_us: int) -> tuple[Row, ...]:
-        return self.predecessors.list_rows(2 * self._heartbeat_tick_count, now_us)
+        """Return the rows of the last slots, which a relay may capture from this owner instead."""
+        rows = []
+        for _, (row, heard_us) in sorted(self._predecessor_reports.items()):
+            if now_us - heard_us < 2 * self._grid.round_us:
+                fix = self._state.get_row(row.address, Form.FIX, now_us)
+                is_new = fix.position is not None and (
+                    fix.position.stamp // TICK_MS > row.tick - 2 * self._heartbeat_tick_count - 1
+                )
+                rows.append(fix if is_new else Row(row.address, Form.HEARTBEAT, row.tick))
+        return tuple(rows)
 
     def note_echo(self, row: Row, is_local: bool = False) -> None:
         self.note_evidence(row.tick, is_local)

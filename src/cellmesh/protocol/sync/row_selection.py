@@ -37,6 +37,8 @@ UNCHANGED_WEIGHT = 0.03  # Of a full row that only lets restarted readers vouch 
 STILL_WEIGHT = 0.35  # The same for an unchanged position, while a reader has just returned.
 NEIGHBOUR_GAIN = 1.6  # A row beside another costs half as much, so it may go along with that one.
 AGEING_FACTOR = 0.5  # Applies over a cycle, by which time a row is about to be replaced.
+LIFETIME_EXPONENT = 1.0
+MAX_FIRST_LIFETIME = 2.0
 REQUESTED_LAG = 0.5
 ECHO_LAG = 0.3  # Of a repeated report. One send takes it to about `DUE_LAG`.
 DUE_LAG = 0.03  # A fix has less after two exposures, and is then a mere repeat.
@@ -71,6 +73,7 @@ class RowSelector:
         self._ticks = [-1] * MAX_NODE_COUNT
         self._positions: list[Cell | None] = [None] * MAX_NODE_COUNT
         self._telemetry: list[Cell | None] = [None] * MAX_NODE_COUNT
+        self._lifetimes = [1.0] * MAX_NODE_COUNT
         self._reported_us = [0] * MAX_NODE_COUNT
         self._returned_us = 0  # When a reader last booted, or returned from a long absence.
 
@@ -89,13 +92,15 @@ class RowSelector:
         else:
             self._add_overdue_lags(new_rows, now_us)
         is_still_weighted = now_us < self._returned_us + RETURN_TIMEOUT_US
-        for address, form, _, position, telemetry, _, _ in new_rows:
+        for address, form, tick, position, telemetry, _, _ in new_rows:
             self._reported_us[address] = now_us
+            lifetime = self._estimate_lifetime(position, tick)
+            growth, self._lifetimes[address] = lifetime / self._lifetimes[address], lifetime
             if position != self._positions[address]:
                 self._positions[address], self.changed_us = position, now_us
-                fix_lags[address] += 1
+                fix_lags[address] += min(lifetime, MAX_FIRST_LIFETIME)
             elif not self.is_single_path:
-                fix_lags[address] += STILL_WEIGHT * is_still_weighted
+                fix_lags[address] = fix_lags[address] * growth + STILL_WEIGHT * is_still_weighted
             elif is_still_weighted:
                 fix_lags[address] += PATH_STILL_WEIGHT
             else:
@@ -208,6 +213,18 @@ class RowSelector:
             for row in self._sent_rows.pop(turn):
                 for lags in self._lags[: row.form + 1]:
                     lags[row.address] /= MISS_SHARE
+
+    def _estimate_lifetime(self, position: Cell | None, tick: int) -> float:
+        """Return for how many cycles a reader that lacks `position` will be stale.
+
+        A position that has lasted for n cycles lasts for about n more, and no fix replaces it.
+        """
+        if position is None or self.is_single_path:
+            return 1
+        age_us = max(0, tick * TICK_US - position.stamp * 1_000)
+        return float(
+            (1 + min(age_us / self._grid.cycle_us, MAX_OVERDUE_CYCLES)) ** LIFETIME_EXPONENT
+        )
 
     def _add_overdue_lags(self, new_rows: Sequence[Row], now_us: int) -> None:
         """Weigh a cell by the reports that did not get here, or distant owners would starve."""

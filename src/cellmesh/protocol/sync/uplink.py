@@ -10,7 +10,7 @@ from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
-from cellmesh.protocol.core.records import END, Message, Receipt, Record
+from cellmesh.protocol.core.records import END, Receipt, Record
 from cellmesh.protocol.core.rows import Form, Row
 from cellmesh.protocol.sync.confirmations import ConfirmationExchange
 from cellmesh.protocol.sync.framing import Framer, OutgoingFrame
@@ -174,7 +174,7 @@ class Uplink:
             self.add_token()
 
     def note_rows(self, rows: tuple[Row, ...], slot: int, now_us: int) -> None:
-        self.reporter.predecessors.note_report(rows, now_us)
+        self.reporter.note_report(rows, now_us)
         self.note_request(slot, now_us)
 
     def note_request(self, slot: int, now_us: int) -> None:
@@ -261,13 +261,12 @@ class Uplink:
         if needs_route:
             self._needs_window |= not self._add_route(body, now_us)
         if not is_extra:
-            self._add_message(body, now_us)
             self.confirmations.fill_report(body, now_us)
         # A report has room for one item, so mail gets a token before the retry of a row does.
         receipts = [each for each in state.unacknowledged.values() if isinstance(each, Receipt)]
         has_mail_requests = self._has_mail_requests(now_us)
         has_mail = is_extra and (bool(receipts) or has_mail_requests)
-        is_due, own_row = not is_extra or now_us >= self._retry_us, None
+        is_due = not is_extra or now_us >= self._retry_us
         if is_due and not has_mail and (own_row := reporter.choose_row(now_us)) is not None:
             reporter.unechoed_row = own_row
             if not is_extra:
@@ -291,9 +290,6 @@ class Uplink:
             self._repair.add_requests(body, 0, now_us)
         if not (body.items or frame.has_clock):
             return None
-        if own_row and not is_extra and self._claim_local_report(body, own_row, now_us):
-            frame = self._framer.create_frame(slot)._replace(is_local=True)
-            frame.body.add_item(Rows((own_row,)))
         if is_extra:
             self.confirmations.fill_spare_room(body, now_us)
             self._spend_token(now_us, has_mail)
@@ -343,25 +339,6 @@ class Uplink:
         if usage is not None or not has_due_records:
             self._spend_token(now_us)
         return frame
-
-    def _add_message(self, body: FrameBody, now_us: int) -> None:
-        """Add the oldest pending message to a report, if it leaves room for a heartbeat."""
-        state = self._state
-        for record in state.unacknowledged.values():
-            if isinstance(record, Message):
-                heartbeat = Rows((state.get_row(record.owner, Form.HEARTBEAT, now_us),))
-                body.add_item(create_update(state, record), None, body.count_bits(heartbeat))
-                return
-
-    def _claim_local_report(self, body: FrameBody, own_row: Row, now_us: int) -> bool:
-        """Among few repeaters, radios judge each other as relays by the power of their reports."""
-        reporter = self.reporter
-        return (
-            reporter.predecessors.claim_local_report(own_row.form)
-            and reporter.has_many_repeaters
-            and not (self._backbone.is_relay or reporter.is_omitted(now_us))
-            and all(isinstance(item, Rows) for item in body.items)
-        )
 
     def _has_mail_requests(self, now_us: int) -> bool:
         return now_us >= self._repair.get_due_us(is_mail_only=True)

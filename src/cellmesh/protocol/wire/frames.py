@@ -12,7 +12,6 @@ from cellmesh.protocol.values import MessageId
 
 FINGERPRINT_BITS = 32  # Of a record's fingerprint, in an acknowledgement and in a fragment.
 PREDECESSOR_COUNT = 3  # Of the addresses before a report's sender. Their fixes fill its slot.
-CREW_PREDECESSOR_COUNT = 9  # The same, in the longer reports of a roster with crews.
 LIVENESS_STEP_US = 2 * TICK_US
 SENDER_CHECK_BITS = 2
 SUMMARY_HASH_BITS = 5  # It hides a difference in 1 frame of 32.
@@ -157,7 +156,6 @@ class FrameOrigin(NamedTuple):
     session_id: int
     time_us: int  # No item is later than this.
     is_turn: bool
-    predecessor_count: int = PREDECESSOR_COUNT
 
     @property
     def salt(self) -> int:

@@ -20,6 +20,7 @@ from cellmesh.protocol.wire.bits import (
 )
 from cellmesh.protocol.wire.frames import (
     LIVENESS_STEP_US,
+    PREDECESSOR_COUNT,
     FrameOrigin,
     LivenessSet,
     Rows,
@@ -83,7 +84,7 @@ def write_rows(writer: BitWriter, item: Rows, origin: FrameOrigin) -> int:
         writer.write_bits(gap_order, 3)
     elif writer.write_flag(len(rows) > 1):
         mask = sum(1 << origin.sender - 1 - row.address for row in rows[:-1])
-        writer.write_bits(mask, origin.predecessor_count)
+        writer.write_bits(mask, PREDECESSOR_COUNT)
     points = [row.position.value for row in rows if row.position] or [(0, 0)]
     widths = [max(max(axis), ~min(axis)).bit_length() + 1 for axis in zip(*points, strict=True)]
     for width in widths:
@@ -193,7 +194,7 @@ def read_rows(reader: BitReader, origin: FrameOrigin) -> Rows:
     if origin.is_turn:
         row_count, gap_order = reader.read_unsigned(4) + 1, reader.read_bits(3)
     elif reader.read_flag():
-        predecessors = range(origin.sender - origin.predecessor_count, origin.sender)
+        predecessors = range(origin.sender - PREDECESSOR_COUNT, origin.sender)
         addresses[:0] = [each for each in predecessors if reader.read_flag()]
         row_count = len(addresses)
     widths = [TYPICAL_COORDINATE_BITS + reader.read_signed(1) for _ in range(2)]
