@@ -205,7 +205,7 @@ class GossipQueue:
             )
         )
         other_items.sort(key=lambda item: item.is_repeat)
-        return _sort_messages(_interleave_owners(fresh_items)), _sort_messages(other_items)
+        return sort_messages(_interleave_owners(fresh_items)), sort_messages(other_items)
 
     def _is_lacked_by_peer(self, item: QueuedItem) -> bool:
         return item.retry_count > 0 and bool(self.peers - item.holders)
@@ -214,7 +214,7 @@ class GossipQueue:
         return not self.has_parallel_paths() and self._is_lacked_by_peer(item)
 
 
-def _sort_messages(items: list[QueuedItem]) -> list[QueuedItem]:
+def sort_messages(items: list[QueuedItem]) -> list[QueuedItem]:
     """Put each sender's due messages in order, since its readers wait for the lowest."""
     indexes: defaultdict[tuple[int, bool], list[int]] = defaultdict(list)
     for index, item in enumerate(items):

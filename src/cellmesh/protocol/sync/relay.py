@@ -30,7 +30,7 @@ from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame
 from cellmesh.protocol.sync.index import list_topics
 from cellmesh.protocol.sync.liveness import Liveness
-from cellmesh.protocol.sync.queue import FRESH_ROUNDS, URGENT_EXPOSURE, GossipQueue, QueuedItem
+from cellmesh.protocol.sync.queue import FRESH_ROUNDS, URGENT_EXPOSURE, GossipQueue, QueuedItem, sort_messages
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
 from cellmesh.protocol.sync.summaries import RECENT_AGE_US
@@ -235,6 +235,7 @@ class Relay:
         fresh_items = fresh_items[: len(fresh_items) - len(repeats)]
         # No other node can supply this relay's own backlog.
         fresh_items += [item for item in answers if item.record.key in self._state.unacknowledged]
+        fresh_items = sort_messages(fresh_items)  # A later one would only make its readers request.
         answers = [item for item in answers if item.record.key not in self._state.unacknowledged]
         sizes_bits = self._list_message_sizes(body, fresh_items + answers)
         self._liveness.add_set(body, now_us, sum(sizes_bits))
