@@ -28,6 +28,7 @@ from cellmesh.protocol.wire.frames import (
     Filter,
     Item,
     LivenessSet,
+    PeerMarker,
     Reservation,
     Route,
     Rows,
@@ -79,7 +80,7 @@ class FrameDispatcher:
             elif isinstance(item, Summary):
                 self._repair.receive_summary(item, reception, now_us)
             elif isinstance(item, LivenessSet):
-                self._receive_liveness_set(item, frame, margin_db, now_us)
+                self._receive_liveness_set(item, frame, now_us)
             elif isinstance(item, Acknowledgement):
                 self._records.receive_acknowledgement(item, reception, now_us)
             elif isinstance(item, Confirmations):
@@ -94,7 +95,7 @@ class FrameDispatcher:
             elif isinstance(item, MissingMessages):
                 self._uplink.note_request(frame.slot, now_us)
                 self._repair.receive_request(item, reception, now_us)
-            elif not isinstance(item, Congestion):
+            elif not isinstance(item, Congestion | PeerMarker):
                 self._receive_beacon_item(item, frame, margin_db, now_us)
         if frame.origin.is_turn and self.relay is not None:
             self.relay.note_heard_turn(frame, reception.exposure)
@@ -149,9 +150,7 @@ class FrameDispatcher:
         """A radio's turn may reach no repeater. Where those are heard, only theirs are proof."""
         return self._backbone.hears_repeater and sender not in self._grid.initial_colours
 
-    def _receive_liveness_set(
-        self, item: LivenessSet, frame: Frame, margin_db: float, now_us: int
-    ) -> None:
+    def _receive_liveness_set(self, item: LivenessSet, frame: Frame, now_us: int) -> None:
         uplink = self._uplink
         if not frame.origin.is_turn:  # A radio vouches for owners whose evidence no turn brings.
             rows = uplink.voucher.receive_vouched_set(item)
@@ -161,7 +160,7 @@ class FrameDispatcher:
         if frame.origin.is_turn:
             if not (is_local := self._is_local_turn(frame.origin.sender)):
                 uplink.voucher.note_set(item)
-            uplink.reporter.note_set(item, is_local, margin_db)
+            uplink.reporter.note_set(item, is_local)
 
     def _receive_reservation(self, address: int, frame: Frame, now_us: int) -> None:
         if frame.origin.is_turn:

@@ -1,6 +1,5 @@
 """Slotted gossip: wires the components, chooses this node's role, and sends in its slots."""
 
-import statistics
 from enum import Enum, auto
 
 from cellmesh.protocol.access.backbone import Backbone
@@ -18,6 +17,7 @@ from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Framer, OutgoingFrame
 from cellmesh.protocol.sync.liveness import Liveness
 from cellmesh.protocol.sync.offers import SETTLE_ROUNDS, Offers
+from cellmesh.protocol.sync.peers import PeerRepair
 from cellmesh.protocol.sync.queue import FRONT_EXPOSURE
 from cellmesh.protocol.sync.reception import RecordReceiver
 from cellmesh.protocol.sync.relay import Relay
@@ -28,6 +28,7 @@ from cellmesh.protocol.sync.window import BACKLOG_RECORD_COUNT, Window
 from cellmesh.protocol.wire.envelope import HIGH_SLOT_SIZE_BYTES
 from cellmesh.protocol.wire.frames import (
     Congestion,
+    PeerMarker,
     Reservation,
     Route,
 )
@@ -49,6 +50,7 @@ class Activity(Enum):
     URGENT_REPORT = auto()  # It takes two report slots, which a storm of messages leaves alone.
     URGENT_TURN = auto()  # Out of turn.
     ADVERTISEMENT = auto()
+    PEER_FRAME = auto()
     CLOCK_TURN = auto()  # An empty frame with the clock. It does not make its sender a relay.
 
 
@@ -70,6 +72,7 @@ class Gossip:
         self._repair = Repair(
             context, grid, state, self._offers, lambda *offer: self._records.offer_record(*offer)
         )
+        self._peers = PeerRepair(context, grid, state, self._repair)
         self._borrower = TurnBorrower(context, grid)
         self._window = Window(context, grid, state, self._fragmenter, self._offers)
         self.uplink = Uplink(
@@ -115,6 +118,8 @@ class Gossip:
         first_slot = max(grid.find_next_slot(earliest_us + offset_us), self._last_slot + 1)
         if Activity.REPORT not in slots:
             slots[Activity.REPORT] = self.uplink.find_report_slot(first_slot)
+        if Activity.PEER_FRAME not in slots and (slot := self._peers.find_slot(first_slot, now_us)):
+            slots[Activity.PEER_FRAME] = slot
         if Activity.WINDOW not in slots and (slot := self.uplink.find_window(first_slot, now_us)):
             slots[Activity.WINDOW] = slot
         if (
@@ -179,8 +184,15 @@ class Gossip:
         if not self._synchronize_clock(frame.slot, request_us, now_us):
             return False
         origin, sender = frame.origin, frame.origin.sender
-        if frame.items or not origin.is_turn or sender in self.grid.initial_colours:
-            self._dispatcher.receive_items(frame, rssi_dbm - radio.sensitivity_dbm, now_us)
+        margin_db = rssi_dbm - radio.sensitivity_dbm
+        if frame.items and type(frame.items[0]) is PeerMarker:
+            sent_us = self.grid.get_start_us(frame.slot) - self._clock.offset_us
+            state.note_alive((sender,), sent_us, now_us)
+            self._peers.receive_frame(frame, margin_db, now_us)
+            self._records.spread_changes(now_us)
+        elif frame.items or not origin.is_turn or sender in self.grid.initial_colours:
+            self._peers.note_sender(sender, margin_db, now_us)
+            self._dispatcher.receive_items(frame, margin_db, now_us)
             if self._dispatcher.needs_review:
                 self._dispatcher.needs_review, self._review_us = False, now_us
         state.note_contact(sender, origin.session_id, request_us, now_us)
@@ -209,9 +221,9 @@ class Gossip:
         self.uplink.confirmations.relay_count = self._offers.relay_count
         margins_db = self._backbone.list_repeater_margins(now_us)
         self._window.calls.margin_db = max(margins_db, default=0)
-        self.uplink.reporter.median_margin_db = statistics.median(margins_db or [0])
         is_dense = len(margins_db) > MAX_SPARSE_COUNT
         self.uplink.reporter.has_many_repeaters = self._liveness.has_many_repeaters = is_dense
+        self._peers.is_enabled = is_dense and not self._backbone.is_relay
         self._offers.expire_records(now_us)
         # A radio that was cut off relays until it has a route, but needs no other node's mail.
         backbone = self._backbone
@@ -248,6 +260,7 @@ class Gossip:
     def _use_slot(self, activity: Activity, slot: int, now_us: int) -> None:
         context, grid, uplink = self._context, self.grid, self.uplink
         airtime_us = context.radio.airtime_us
+        slot_count = 1
         frame, is_probe, is_advertisement = None, False, activity is Activity.ADVERTISEMENT
         if activity is Activity.REPORT:
             if self._is_report_early(now_us):
@@ -276,8 +289,17 @@ class Gossip:
         elif activity in (Activity.REPORT, Activity.EXTRA_REPORT):
             frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
         elif activity is Activity.URGENT_REPORT:
-            frame = self._framer.create_frame(slot, False, URGENT_SLOT_COUNT)
+            frame = self._framer.create_frame(slot, False, slot_count := URGENT_SLOT_COUNT)
             if not self._window.add_calls(frame.body, now_us):
+                return
+        elif activity is Activity.PEER_FRAME:
+            frame = self._framer.create_frame(slot, False, slot_count := grid.report_count + 1)
+            is_free = min(self._slots.values(), default=0) >= slot + slot_count
+            if not (
+                is_free
+                and self._budget.has_reserve(now_us)
+                and self._peers.fill_frame(frame.body, now_us)
+            ):
                 return
         elif activity is Activity.URGENT_TURN:
             probability = URGENT_RELAY_COUNT / (1 + self._offers.relay_count)
@@ -297,12 +319,14 @@ class Gossip:
             frame = self._build_turn(self.relay, slot, now_us)
         if frame is None:
             return
-        self._last_slot, body = slot + (activity is Activity.URGENT_REPORT), frame.body
+        self._last_slot, body = slot + slot_count - 1, frame.body
         if grid.get_kind(slot) is not SlotKind.REPORT:
             self._has_free_window = body.origin.is_turn and not context.is_repeater
         message_ids = self._fragmenter.list_message_ids(body.items)
         is_shared = activity is Activity.REPORT and Route not in map(type, body.items)
         backoff_db = self._backbone.compute_backoff_db(now_us) if is_shared else 0
+        if activity is Activity.PEER_FRAME:
+            backoff_db = self._peers.backoff_db
         transmission = self._framer.create_transmission(frame, slot, message_ids, backoff_db)
         context.effects.transmission = transmission
         lease_end_us = self._clock.stored_us + CLOCK_LEASE_ROUNDS * grid.round_us

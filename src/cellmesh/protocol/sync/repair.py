@@ -27,6 +27,7 @@ from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.recipients import list_recipients, map_recipient_names
 from cellmesh.protocol.core.records import MEMBER, Message, Record, is_ring_ahead
 from cellmesh.protocol.core.rows import TICK_US
+from cellmesh.protocol.provisioning import Member
 from cellmesh.protocol.sync.index import (
     IndexEntry,
     RecordIndex,
@@ -106,6 +107,7 @@ class Repair:
         self.returned_us = 0  # When this node last heard a turn after a long time without one.
         self.has_progress = False  # A request has had an answer.
         self.unanswered_count = 0
+        self.held_until_us = 0  # Requests wait so long for the answers of peers.
 
     def note_change(self, old: Record | None, new: Record | None, now_us: int) -> None:
         self.index.note_change(old, new)
@@ -128,7 +130,7 @@ class Repair:
         for topic, topic_us in self._topics_due_us.items():
             if topic_us < due_us and (topic >= 0 or not is_mail_only):
                 due_us = topic_us
-        return due_us
+        return max(due_us, self.held_until_us)
 
     def receive_summary(self, item: Summary, reception: Reception, now_us: int) -> None:
         if self.is_relay:
@@ -188,9 +190,7 @@ class Repair:
         ring = state.store.rings.get(item.sender, {})
         lacked_numbers = set(item.numbers)
         for message in item.select_messages(ring):
-            needs_body = member is None or message.recipient in map_recipient_names(
-                self._context.network, member
-            )
+            needs_body = self._needs_body(member, message)
             self._offer_record(
                 message if needs_body else message._replace(body=None), demand, now_us
             )
@@ -230,6 +230,8 @@ class Repair:
 
     def add_requests(self, body: FrameBody, reserved_bits: int, now_us: int) -> None:
         """Add the requests that are due and fit, those for mail first."""
+        if now_us < self.held_until_us:
+            return
         item_count = len(body.items)
         for sender, item in list(self._forwarded_requests.items()):
             if not self.is_relay or body.add_item(item, None, reserved_bits):
@@ -243,6 +245,33 @@ class Repair:
             if due_us[topic] <= now_us:
                 self._add_filters(body, topic, reserved_bits, now_us)
         self.unanswered_count += len(body.items) > item_count
+
+    def add_peer_requests(self, body: FrameBody) -> None:
+        """Add the requests for all known differences in records, which stay due for the relays."""
+        for sender in self._requests_due_us:
+            for item in self._state.list_missing_messages(sender, False):
+                body.add_item(item)
+        for topic in sorted(self._differences.keys() - ROW_TOPICS, reverse=True):
+            for start, end, digest, _ in self._differences[topic]:
+                if compute_digest(entries := self.index.list_entries(topic, start, end)) == digest:
+                    self._add_filter(body, Filter(topic, start, end, 0, 0), entries, 0)
+
+    def list_peer_answers(
+        self, item: Filter | MissingMessages, origin: FrameOrigin
+    ) -> list[Record]:
+        if isinstance(item, Filter):
+            return [
+                record
+                for entry in self.index.list_entries(item.topic, item.start, item.end)
+                if item.size_bits
+                and compute_filter_bits(entry, item.size_bits, origin.salt) & ~item.bits
+                for record in entry.records
+            ]
+        member = self._state.directory.get_member(origin.sender)
+        return [
+            each if self._needs_body(member, each) else each._replace(body=None)
+            for each in item.select_messages(self._state.store.rings.get(item.sender, {}))
+        ]
 
     def add_sweep(self, body: FrameBody, reserved_bits: int) -> None:
         """Add a filter of some range of all records, for radios that hold what no relay does."""
@@ -280,6 +309,10 @@ class Repair:
         if topic == ROWS_TOPIC:
             return now_us < self._state.presence.row_written_us + self._grid.spread_us
         return topic == LAST_ROWS_TOPIC and now_us < self.returned_us + self._grid.catch_up_us
+
+    def _needs_body(self, requester: Member | None, message: Message) -> bool:
+        network = self._context.network
+        return requester is None or message.recipient in map_recipient_names(network, requester)
 
     def _is_silent(self, address: int, now_us: int) -> bool:
         """An owner that is heard supplies its own rows."""

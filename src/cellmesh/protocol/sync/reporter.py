@@ -34,7 +34,6 @@ class Reporter:
         self._echoed_tick = -1
         self._omitted_tick = -1  # Of the newest liveness set that has omitted this owner.
         self.has_many_repeaters = False  # Their turns may have no room for echoes.
-        self.median_margin_db = 0.0  # Of their turns.
         self._propagated_tick = -1  # The same, without the echoes that may not have left this area.
         self._predecessor_reports: dict[int, tuple[Row, int]] = {}
         self._echoed_position: Cell | None = None
@@ -120,17 +119,14 @@ class Reporter:
         if not is_local:
             self._propagated_tick = max(self._propagated_tick, tick)
 
-    def note_set(self, item: LivenessSet, is_local: bool, margin_db: float) -> None:
-        """Take a relay's liveness set. A distant relay may omit a report that is on its way."""
+    def note_set(self, item: LivenessSet, is_local: bool) -> None:
+        """Take a relay's liveness set."""
         lag = 0 if item.mask >> self._address & 1 else dict(item.exceptions).get(self._address)
         step_tick_count = LIVENESS_STEP_US // TICK_US
         if lag or item.mask >> self._address & 1:
             self.note_evidence((item.step - (lag or 0)) * step_tick_count, is_local)
-        if (
-            not item.mask >> self._address & 1
-            and (lag is not None or self._address >= self._grid.owner_count)
-            and margin_db >= self.median_margin_db
-            and item.step * step_tick_count > self._echoed_tick
+        if not item.mask >> self._address & 1 and (
+            lag is not None or self._address >= self._grid.owner_count
         ):
             self._omitted_tick = max(self._omitted_tick, item.step * step_tick_count)
 

@@ -10,7 +10,7 @@ from cellmesh.protocol.core.records import SESSION_ID_BITS
 from cellmesh.protocol.provisioning import ADDRESS_BITS
 from cellmesh.protocol.wire.crypto import TAG_SIZE_BYTES, decrypt_with_nonce, encrypt_with_nonce
 
-WIRE_VERSION = 12
+WIRE_VERSION = 13
 ASSOCIATED_DATA = bytes([WIRE_VERSION])
 LOW_SLOT_BITS = 5
 LOW_SLOT_COUNT = 1 << LOW_SLOT_BITS

@@ -23,6 +23,7 @@ from cellmesh.protocol.wire.frames import (
     FrameOrigin,
     Item,
     LivenessSet,
+    PeerMarker,
     Reservation,
     Route,
     Rows,
@@ -63,6 +64,7 @@ PURPOSES: dict[type, Purpose] = {
     Reservation: Purpose.SCHEDULING,
     Confirmations: Purpose.MESSAGES,
     Congestion: Purpose.SCHEDULING,
+    PeerMarker: Purpose.REPAIR,
 }
 ITEM_TYPES = tuple(PURPOSES)
 AGE_UNIT_US = 4 * SECOND_US  # Times are rounded down to multiples, so hops add no further error.
@@ -196,8 +198,8 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
         elif item_type is Reservation:
             address = reader.read_bits(ADDRESS_BITS) if origin.is_turn else origin.sender
             items.append(Reservation(address))
-        elif item_type is Congestion:
-            items.append(Congestion())
+        elif item_type in (Congestion, PeerMarker):
+            items.append(item_type())
         elif item_type is Confirmations:
             items.append(read_confirmations(reader, origin))
         elif item_type is Summary:

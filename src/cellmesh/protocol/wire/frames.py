@@ -65,6 +65,11 @@ class Congestion:
     """Too many of the frames that the sender receives in report slots are extra ones."""
 
 
+@dataclass(frozen=True)
+class PeerMarker:
+    """The first item of a frame at low power, whose requests are only for the radios nearby."""
+
+
 class Summary(NamedTuple):
     """A salted hash of the sender's records in each of some adjacent ranges of a topic's keys.
 
@@ -139,6 +144,7 @@ Item = (
     | Confirmations
     | Reservation
     | Congestion
+    | PeerMarker
     | Summary
     | Filter
     | MissingMessages
