@@ -131,3 +131,9 @@ def test_own_node_factory_is_labelled_with_its_name(tmp_path):
     )
     expected = "cellmesh.baselines.managed_flood:create_flood_node"
     assert [result.summary["protocol"] for result in results] == [expected] * 2
+
+
+def test_table_says_which_share_never_arrived(history):
+    history.deliver(1, 503, history.send(0, 500))
+    rows = [" ".join(line.split()) for line in format_result(history.check()).splitlines()]
+    assert "A message takes half within 3 s, over 1% never, worst never" in rows

@@ -36,7 +36,7 @@ def test_commands_of_the_page_succeed(tmp_path):
     blocks = list_code_blocks("sh")
     up_index = next(index for index, text in enumerate(blocks) if text.startswith("cellmesh up"))
     output = run_script(blocks[:up_index], tmp_path)
-    assert len(re.findall(r"^Safety violations +0$", output, re.M)) == 3
+    assert len(re.findall(r"^Wrong answers +0$", output, re.M)) == 3
     assert "broken" not in output
     assert (tmp_path / "out" / "first" / "report.html").is_file()
 

@@ -1,34 +1,86 @@
-"""The short table that `cellmesh run` and `cellmesh check` print."""
+"""The table that `cellmesh run` and `cellmesh check` print, in a coordinator's words.
 
+summary.json has the unrounded figures, and further ones.
+"""
+
+import math
 from collections import Counter
 
 from cellmesh.analysis.checker import CheckResult
 from cellmesh.analysis.conclusions import describe_outcomes, list_topology_rows
 from cellmesh.analysis.metrics.percentiles import Figures
-from cellmesh.analysis.report.formatting import format_share
+from cellmesh.analysis.report.formatting import format_duration, format_share
 from cellmesh.analysis.violations import UNAVOIDABLE_KINDS
 
 MAX_PRINTED_COUNT_PER_KIND = 3
-LABEL_WIDTH = 26
+LABEL_WIDTH = 32
+NOT_MEASURED = "not measured"
+
+PERCENTILE_LABELS = {"p50": "half within", "p95": "95% within", "p99": "99% within", "max": "worst"}
+EXCLUSION_LABELS = {
+    "message_delay": "of deliveries",
+    "catch_up_delay": "of those to absent radios",
+    "ack_delay": "of acknowledgements",
+    "staleness": "of map entries",
+}
+PURPOSE_LABELS = {
+    "telemetry": "battery and temperature",
+    "liveness": "who is alive",
+    "summaries": "finding gaps",
+    "repair": "filling gaps",
+    "scheduling": "taking turns",
+    "overhead": "packet overhead",
+}
+UNAVOIDABLE_LABELS = {
+    "late_after_disk_loss": "messages out of order after a lost disk",
+    "shown_through_carrier": "radios shown on a passing radio's word",
+    "unordered_after_disk_loss": "older values shown after a lost disk",
+}
+PROMISE_LABELS = {
+    "versions": "No value goes back",
+    "durability": "Nothing acknowledged is lost",
+    "message_order": "Messages arrive in order",
+    "staleness": "The map is up to date",
+    "gone_and_convergence": "Silent radios are reported",
+}
+
+Row = tuple[str, str]
 
 
-def _format_number(value: float | None) -> str:
-    return "inf" if value is None else f"{value:.1f}"
+def _format_seconds(duration_s: float | None) -> str:
+    return format_duration(math.inf if duration_s is None else duration_s)
 
 
-def _format_percentiles(figures: Figures, *names: str) -> str:
+def _describe_remainder(percentile: str) -> str:
+    """Name the share of the samples that is infinite if `percentile`, such as "p95", is."""
+    return f"over {100 - int(percentile[1:])}%"
+
+
+def _format_durations(figures: Figures, *percentiles: str) -> str:
     if not figures["sample_count"]:
-        return "no samples"
-    return "  ".join(f"{name} {_format_number(figures[name])}" for name in names)
+        return NOT_MEASURED
+    return ", ".join(
+        f"{PERCENTILE_LABELS[name]} {_format_seconds(figures[name])}"
+        if figures[name] is not None or name == "max"
+        else f"{_describe_remainder(name)} never"
+        for name in percentiles
+    )
 
 
-def _format_shares(shares: Figures) -> str:
-    return "  ".join(f"{name} {share:.1%}" for name, share in shares.items() if share) or "none"
+def _format_distances(figures: Figures) -> str:
+    if not figures["sample_count"]:
+        return NOT_MEASURED
+    return ", ".join(
+        f"{PERCENTILE_LABELS[name]} {math.ceil(figures[name]):,} m"
+        if figures[name] is not None
+        else f"{_describe_remainder(name)} not at all"
+        for name in ("p50", "p95")
+    )
 
 
 def _format_deliveries(summary: Figures) -> str:
     if not summary["intended_delivery_count"]:
-        return "no samples"
+        return NOT_MEASURED
     return (
         f"{format_share(summary['intended_delivery_ratio'])}  "
         f"({summary['completed_delivery_count']:,} of {summary['intended_delivery_count']:,} "
@@ -36,65 +88,116 @@ def _format_deliveries(summary: Figures) -> str:
     )
 
 
-def _list_rows(summary: Figures) -> list[tuple[str, str]]:
-    delay_names, staleness_names = ("p50", "p99", "max"), ("p50", "p95", "p999", "max")
-    completions, positions = summary["message_completion_s"], summary["position_staleness_s"]
+def _list_message_rows(summary: Figures) -> list[Row]:
+    delays, completions = summary["message_delay_s"], summary["message_completion_s"]
     settled_share = format_share(summary["message_delivery_ratio"])
+    optional_delays = (
+        ("  if it is urgent", summary["urgent_delay_s"], ("p50", "max")),
+        ("  if it is direct", completions["direct"], ("p50", "p99", "max")),
+        ("  to a whole channel", completions["channel"], ("p50", "p99", "max")),
+        ("  once an absent radio returns", summary["catch_up_delay_s"], ("p50", "p99", "max")),
+        ("  until a second radio has it", summary["ack_delay_s"], ("p50", "p99")),
+        ("  until an order is confirmed", summary["confirmation_delay_s"], ("p50", "p95", "max")),
+    )
     return [
         ("Delivered", _format_deliveries(summary)),
-        (
-            "  in steady contact",
-            settled_share if summary["message_delay_s"]["sample_count"] else "no samples",
-        ),
+        ("  in steady contact", settled_share if delays["sample_count"] else NOT_MEASURED),
         *list_topology_rows(summary),
-        ("Message delay (s)", _format_percentiles(summary["message_delay_s"], *delay_names)),
-        ("  direct, complete", _format_percentiles(completions["direct"], *delay_names)),
-        ("  channel, complete", _format_percentiles(completions["channel"], *delay_names)),
-        ("  catch-up", _format_percentiles(summary["catch_up_delay_s"], *delay_names)),
-        ("  acknowledgement", _format_percentiles(summary["ack_delay_s"], "p50", "p99")),
-        *(
-            (f"  {name}", _format_percentiles(figures, *names))
-            for name, names in (("urgent", ("p50", "max")), ("confirmation", ("p50", "p95", "max")))
-            if (figures := summary[f"{name}_delay_s"])["sample_count"]
-        ),
         (
             "Messages",
-            f"sent {summary['sent_message_count']}  refused {summary['refused_message_count']}  "
-            f"skipped {summary['skipped_message_count']}  "
-            f"gap notices {summary['gap_notice_count']}  late {summary['late_delivery_count']}",
+            f"{summary['sent_message_count']:,} sent, "
+            f"{summary['refused_message_count']:,} refused, "
+            f"{summary['skipped_message_count']:,} skipped while their radio was off",
         ),
-        ("Position staleness (s)", _format_percentiles(positions, *staleness_names)),
-        ("", _format_percentiles(positions, "moving_p95", "worst_owner_p95", "worst_reader_p95")),
-        ("Map fill (s)", _format_percentiles(summary["map_fill_s"], "p50", "p95")),
-        ("Position error (m)", _format_percentiles(summary["position_error_m"], "p50", "p95")),
-        *(
-            (
-                f"{kind.capitalize()} staleness (s)",
-                _format_percentiles(summary[f"{kind}_staleness_s"], *staleness_names),
-            )
-            for kind in ("telemetry", "status")
-        ),
-        ("Convergence (s)", _format_number(summary["convergence_s"])),
-        ("Highest duty cycle", _format_shares(summary["max_duty_cycle"])),
-        ("Airtime", _format_shares(summary["airtime_share"])),
-        ("Records per s of air", _format_number(summary["useful_records_per_airtime_s"]["total"])),
-        ("Pairs excluded", _format_shares(summary["excluded_share"])),
-        ("Safety violations", str(summary["safety_violation_count"])),
-        ("Gone reports", f"false {summary['false_gone_count']}  late {summary['late_gone_count']}"),
-        ("Stuck copies", str(summary["stuck_copy_count"])),
         (
-            "Unavoidable cases",
-            "  ".join(f"{kind} {summary[f'{kind}_count']}" for kind in UNAVOIDABLE_KINDS),
+            "  at their recipients",
+            f"{summary['gap_notice_count']:,} reported as missed, "
+            f"{summary['late_delivery_count']:,} marked late",
         ),
-        ("History SHA-256", summary["history_sha256"]),
+        ("A message takes", _format_durations(delays, "p50", "p99", "max")),
+        *(
+            (label, _format_durations(figures, *percentiles))
+            for label, figures, percentiles in optional_delays
+            if figures["sample_count"]
+        ),
+    ]
+
+
+def _list_map_rows(summary: Figures) -> list[Row]:
+    positions = summary["position_staleness_s"]
+    position_details = (
+        ("  of moving radios", "moving_p95"),
+        ("  of the least heard radio", "worst_owner_p95"),
+        ("  on the worst radio's map", "worst_reader_p95"),
+    )
+    return [
+        ("Positions lag", _format_durations(positions, "p50", "p95", "max")),
+        *(
+            (label, f"95% within {_format_seconds(positions[key])}")
+            for label, key in position_details
+            if positions["sample_count"]
+        ),
+        ("Error of a moving marker", _format_distances(summary["position_error_m"])),
+        *(
+            (label, _format_durations(summary[f"{kind}_staleness_s"], "p50", "p95", "max"))
+            for label, kind in (("Battery levels lag", "telemetry"), ("Statuses lag", "status"))
+        ),
+        ("After switch-on, a map fills", _format_durations(summary["map_fill_s"], "p50", "p95")),
+        ("Once quiet, all agree after", _format_seconds(summary["convergence_s"])),
+    ]
+
+
+def _list_airtime_rows(summary: Figures) -> list[Row]:
+    duty_cycles = [
+        f"{kind} {format_share(share)} of the time"
+        for kind, share in summary["max_duty_cycle"].items()
+        if share
+    ]
+    purposes = [
+        f"{PURPOSE_LABELS.get(purpose, purpose)} {format_share(share)}"
+        for purpose, share in summary["airtime_share"].items()
+        if share
+    ]
+    return [
+        ("Busiest transmitter", ", ".join(duty_cycles) or "none"),
+        ("Airtime goes to", ", ".join(purposes) or "nothing"),
+    ]
+
+
+def _list_check_rows(summary: Figures) -> list[Row]:
+    exclusions = [
+        f"{format_share(share)} {EXCLUSION_LABELS[rule]}"
+        for rule, share in summary["excluded_share"].items()
+        if share
+    ]
+    unavoidable_cases = [
+        f"{UNAVOIDABLE_LABELS[kind]}: {count:,}"
+        for kind in UNAVOIDABLE_KINDS
+        if (count := summary[f"{kind}_count"])
+    ]
+    return [
+        ("Out of contact, so not timed", ", ".join(exclusions) or "none"),
+        ("Wrong answers", f"{summary['safety_violation_count']:,}"),
+        (
+            "Radios reported gone",
+            f"{summary['false_gone_count']:,} wrongly, {summary['late_gone_count']:,} too late",
+        ),
+        ("Map entries stuck for 15 min", f"{summary['stuck_copy_count']:,}"),
+        ("Unavoidable cases", ", ".join(unavoidable_cases) or "none"),
+        ("Checksum of the run", summary["history_sha256"]),
         *(
             (
-                f"{number} {key.replace('_', ' ').capitalize()}",
+                f"{number} {PROMISE_LABELS.get(key, key.replace('_', ' ').capitalize())}",
                 "{outcome:<12}{evidence}".format(**verdict),
             )
             for number, (key, verdict) in enumerate(summary["promises"].items(), start=1)
         ),
     ]
+
+
+def _list_rows(summary: Figures) -> list[Row]:
+    sections = (_list_message_rows, _list_map_rows, _list_airtime_rows, _list_check_rows)
+    return [row for list_section_rows in sections for row in list_section_rows(summary)]
 
 
 def format_result(result: CheckResult) -> str:
