@@ -19,6 +19,10 @@ lint: $(VENV)/dev-installed
 	$(BIN)/lint-imports
 	$(BIN)/mypy
 
+.PHONY: check-docs
+check-docs: $(VENV)/dev-installed
+	$(BIN)/python -m tools.check_docs
+
 $(BIN)/python:
 	$(PYTHON) -m venv $(VENV)
 

@@ -1,6 +1,6 @@
 # An acknowledged direct message stayed on two radios
 
-**Found by** the [audit](../docs/audit.md#result) of `crew`, seed 1, in one of three runs.
+**Found by** the [audit](../docs/testing.md#audit) of `crew`, seed 1, in one of three runs.
 
 **Symptom.** A direct message was acknowledged at 856 s. Its sender was restored at 942 s and wiped at 1,162 s, and its
 recipient was wiped at 949 s. At 2,539 s it had reached no inbox. The sender and one other radio held it. No relay did,

@@ -1,7 +1,7 @@
 # Where the documents promised less than the brief
 
 A review of `5bce3e4` found 24 such statements. Each is now fixed, impossible, or open, except that 12 is the brief's own rule. A named test is an expected
-failure, with a row in the README's known issues.
+failure, with a row in the [known issues](../docs/known-issues.md).
 
 | | What the documents allowed | End |
 |---|---|---|
@@ -24,7 +24,7 @@ failure, with a row in the README's known issues.
 | 17 | Running radios are reported gone | [Fixed in part](bug-false-gone.md), also [in chains](bug-chain-evidence-lost.md). Open in large meshes under faults or overload: `test_churn_reports_no_running_radio_gone`. [Open](bug-duty-limit-starves-messages.md) under a low duty cycle limit: `test_lowest_duty_cycle_limit_gives_no_false_gone_report` |
 | 18 | Convergence only if the backlog fits the channel | Impossible otherwise: 120 s at 1 kbit/s carry 15 kB |
 | 19 | Meshes of 30 or more converge late | [Open](bug-slow-convergence.md): `test_district_converges_within_two_minutes_of_quiet`, and [after faults](bug-slow-convergence-after-faults.md) `test_medium_meshes_converge` |
-| 20 | The fault search allowed 300 s above 80 nodes | Fixed: [120 s at any size](../docs/fault-search.md#what-fails-a-seed) |
+| 20 | The fault search allowed 300 s above 80 nodes | Fixed: [120 s at any size](../docs/testing.md#fault-search) |
 | 21 | Cells stay readable for 15 minutes after a crash, and 2 after a shutdown | Impossible: a crash looks like lost frames, and a notice needs time to spread. [Two](bug-shutdown-notice-misjudged.md) [bugs](bug-wiped-owner-shutdown-ignored.md) that exceeded these limits are fixed. [Open](bug-shutdown-notice-lost.md) for a lost notice: `test_shutdown_is_reported_although_all_frames_of_30_s_are_lost`, and for an unsent one: `test_shutdown_just_after_a_restart_is_reported_under_a_low_duty_cycle_limit` |
 | 22 | A holder of the network key can forge others' cells and channel messages; drift is assumed under 20 ppm | Open, and not attempted: `test_reader_shows_no_status_that_another_member_has_forged`. A signature takes half a second of air, twice a whole report. Without a bound on drift, no age is an upper bound. |
 | 23 | Positions are minutes old at 640 nodes, and more load overloads the mesh | [Open](bug-stale-copies.md): `test_millbrook_has_no_stuck_copy`. 60 s is beyond that channel's capacity. |

@@ -1,4 +1,4 @@
-"""The timing promises on the reference scenarios. The README lists each expected failure."""
+"""The timing promises on the reference scenarios. docs/known-issues.md lists the open bugs."""
 
 import subprocess
 import sys

@@ -1,4 +1,20 @@
-"""The CSV tables in details/, for diagnosis and for the report. docs/metrics.md lists them."""
+"""The CSV tables in details/, for diagnosis and for the report.
+
+An empty field means no samples. Each file has a row for each of these:
+
+- `violations.csv`: Violation, wrong gone report or stuck copy, up to 10,000 of a kind. Time, kind,
+  the node where it was seen, the owner or sender, and the versions or message ids.
+- `messages.csv`: Send. Time, sender, recipient, id, size, acknowledgement delay; over the eligible
+  recipients: median delay, completion, the slowest, and up to 20 undelivered ones; the slowest
+  catch-up; over all recipients: completion, the slowest, and how many never got it.
+- `nodes.csv`: Node. Duty cycle; time cut off, and stopped or paused; staleness p95 as owner, and
+  position staleness p95 as reader; message delay and undelivered pairs, eligible and intended, as
+  sender and as recipient.
+- `timeline.csv`: Sample time. Staleness p50, p95 and maximum of each cell kind.
+- `delay_timeline.csv`: Minute. Delay p50, p99 and maximum of the messages sent in it.
+- `unconverged.csv`: Lag among the last 1,000 of a quiet period, with up to 10 cells of a reader.
+  How long it lasted, reader, owner, the expected version or message, and what was shown.
+"""
 
 import csv
 import math

@@ -176,7 +176,7 @@ def _list_check_rows(summary: Figures) -> list[Row]:
         if (count := summary[f"{kind}_count"])
     ]
     return [
-        ("Out of contact, so not timed", ", ".join(exclusions) or "none"),
+        ("Not timed (no steady contact)", ", ".join(exclusions) or "none"),
         ("Wrong answers", f"{summary['safety_violation_count']:,}"),
         (
             "Radios reported gone",

@@ -1,4 +1,52 @@
-"""The broken promises of a run."""
+"""The broken promises of a run.
+
+The kinds of safety violation:
+
+- `version_regression`, `old_session_preferred`: A reader showed an earlier write of a cell than it
+  ever had, or a version that its owner had knowingly stored again under another; within one
+  session or across sessions. Among versions that name a session, any that its owner stored earlier
+  counts. Restarts, wipes and gone reports excuse nothing.
+- `epoch_decreased`: A cell's shown epoch fell, with no wipe or restore of the reader in between.
+  Checked only for versions whose `session_id` names a session of their owner. If the owner lowers
+  such a sequence, that is a `version_regression`.
+- `later_write_displaced`: A value that its owner stored again replaced a later write that the
+  owner or the reader could know of.
+- `unstored_value`: A shown copy differs in some field from every version its owner had stored.
+- `version_reused`: One version names two values, or two writes on one disk; or one message id
+  names two messages.
+- `epoch_not_raised`: The `epoch` of a `session_started` is not above the previous one's on the
+  same disk.
+- `unwritten_value`: An owner stored a value that no client wrote, or that differs from its origin.
+- `write_not_stored`: A write returned a version that is not the current one, or has another value.
+- `position_out_of_tolerance`: The stored position is farther than `position_tolerance_m` from the
+  fix.
+- `ack_without_owner_copy`, `ack_without_second_holder`: At the acknowledgement, the owner had not
+  synced the write; or no other node had held the version or synced the message.
+- `acknowledged_write_lost`: An acknowledged version left the owner's disk without a later write.
+  Or an acknowledged message within the ring is held nowhere, and no copy was wiped.
+- `unacknowledged_message_evicted`: A sender dropped a message before its acknowledgement.
+- `message_expired_early`: A sender was told that a message within the ring had expired.
+- `receipt_without_delivery`, `confirmation_without_delivery`: A receipt or a confirmation came
+  before the recipient's inbox had the message.
+- `message_not_sent`, `message_misdelivered`: An inbox entry has an unknown id or altered content,
+  or is at a node that it was not addressed to.
+- `message_duplicated`, `message_reordered`: Judged against the inbox on the reader's current disk.
+  Order is the sender's send order, across sessions. A delivery that is marked late after a
+  justified gap notice is no reordering.
+- `late_mark_missing`: A message followed its own gap notice without the late mark.
+- `age_understated`: A delivery stated an age below the true one, beyond 20 ppm of clock drift and
+  50 ms of unpaused time for disk syncs. An unknown age is allowed.
+- `false_history_reset`: A reset notice names a sender that has lost no disk, or a session that it
+  never had.
+- `loss_without_gap_notice`: A reader got a sender's later message, but never this one nor its gap
+  notice. Not a loss: a send that was refused, or interrupted during its sync; one destroyed
+  unacknowledged with its sender's disk; one that a reset notice stands for; one for which no such
+  notice was due, unless the reader ends the run with 120 s of connection to a holder. A notice
+  from number 0 stands for every earlier message that the sender's disk knew at that session's
+  start, or whose numbers that session continues.
+- `avoidable_gap_notice`: The missed message was within the ring and held by a connected node.
+- `purpose_sizes_mismatch`: A frame's bytes by purpose do not sum to its length.
+"""
 
 from collections import Counter
 from enum import StrEnum
@@ -49,7 +97,7 @@ class ViolationKind(StrEnum):
     UNORDERED_AFTER_DISK_LOSS = "unordered_after_disk_loss"
 
 
-# These break no promise. docs/metrics.md explains why each is unavoidable.
+# These break no promise. docs/guarantees.md explains why each is unavoidable.
 UNAVOIDABLE_KINDS = (
     ViolationKind.LATE_AFTER_DISK_LOSS,
     ViolationKind.SHOWN_THROUGH_CARRIER,

@@ -15,15 +15,16 @@ Factor = Annotated[float, msgspec.Meta(ge=0, le=100)]
 
 
 class FloodingOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The options that both baselines share. docs/comparison.md describes each."""
+    """The options that both baselines share. The defaults are the stock forwarding rules."""
 
     routers: str = "all"  # The repeaters that route: "all", or their names as a CSV row.
     position_interval_s: Seconds = 30
     telemetry_interval_s: Seconds = 120
+    # A radio reports early after it has moved so far, at most so often.
     smart_distance_m: Annotated[float, msgspec.Meta(ge=0)] = 100
     smart_interval_s: Seconds = 300
-    interval_scaling: bool = True
-    utilization_gate_percent: Factor = 25
+    interval_scaling: bool = True  # Longer intervals above 40 online nodes, except on routers.
+    utilization_gate_percent: Factor = 25  # Reports wait above this use; 0 turns them off.
     node_table_size: Count = 0  # 0 is unlimited; stock handhelds hold 80 to 250 nodes.
     direct_attempts: AttemptCount = 1  # End-to-end sends of a direct message without a receipt.
     direct_timeout_s: Seconds = 15
@@ -39,7 +40,7 @@ class ManagedFloodOptions(FloodingOptions, frozen=True):
     hop_limit: Annotated[int, msgspec.Meta(ge=0, le=7)] = 3
     radio_role: Literal["client", "client_mute"] = "client"  # Also of repeaters not in `routers`.
     router_role: Literal["router", "client"] = "router"
-    zero_cost_hops: bool = False
+    zero_cost_hops: bool = False  # A router spends no hop on another router's relay.
     text_cancel_count: AttemptCount = 1  # Duplicates that cancel a client's relay of a text.
 
 
@@ -49,7 +50,7 @@ class RepeaterFloodOptions(FloodingOptions, frozen=True):
     direct_attempts: AttemptCount = 4
     link_attempts: AttemptCount = 1
     hop_limit: Annotated[int, msgspec.Meta(ge=0, le=32)] = 32
-    relay_delay_airtimes: Factor = 2.5
+    relay_delay_airtimes: Factor = 2.5  # The longest delay of a flood relay.
     airtime_factor: Factor = 1.0  # Silence after a transmission, in units of its airtime.
 
 

@@ -3,6 +3,7 @@
 Each recorder passes self-delimiting chunks to a sink. The concatenation of one recorder's chunks
 is a part; `finalize_history` converts the parts to Parquet. Chunk boundaries do not affect the
 result, so a new recorder may continue the part of a flushed one.
+Parts are private to one version of the program. A shown copy takes 31 bytes in them.
 """
 
 import contextlib
