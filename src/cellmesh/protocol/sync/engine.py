@@ -1,5 +1,6 @@
 """Slotted gossip: wires the components, chooses this node's role, and sends in its slots."""
 
+import statistics
 from enum import Enum, auto
 
 from cellmesh.protocol.access.backbone import Backbone
@@ -208,6 +209,7 @@ class Gossip:
         self.uplink.confirmations.relay_count = self._offers.relay_count
         margins_db = self._backbone.list_repeater_margins(now_us)
         self._window.calls.margin_db = max(margins_db, default=0)
+        self.uplink.reporter.median_margin_db = statistics.median(margins_db or [0])
         is_dense = len(margins_db) > MAX_SPARSE_COUNT
         self.uplink.reporter.has_many_repeaters = self._liveness.has_many_repeaters = is_dense
         self._offers.expire_records(now_us)
@@ -449,6 +451,7 @@ class Gossip:
         self._turns.peers = peers = self._backbone.list_peers(now_us)
         relays = self._neighbours.list_relays(now_us)
         relay.set_peers(peers, len(relays), len(relays.keys() - self.grid.repeaters))
+        relay.coverage.update_shares(relays if relay.queue.has_parallel_paths() else {})
         self._turns.is_site_pending = (self._context.address, SITE) in self._state.unacknowledged
         if relays:  # Only a relay can echo.
             relay.repeat_own_records(now_us)

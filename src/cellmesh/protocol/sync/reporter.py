@@ -14,7 +14,7 @@ FULL_ROW_CYCLE_US = 35 * SECOND_US
 MAX_FULL_ROW_CYCLE_COUNT = 5
 HEARTBEAT_CYCLES = 0.6  # Under the shortest time between two of an owner's slots, after rounding.
 MAX_UNECHOED_COUNT = 3  # At a capture rate of 80%, under 1% of the owners lose so many by chance.
-MIN_RETRY_ROW_COUNT = 100  # With fewer in a lap's turns, a captured report may have had no echo.
+MIN_RETRY_ROW_COUNT = 13  # With fewer in the average turn, a captured report may have had no echo.
 FULL_ROW_GROUP_SIZE = 16  # So many successive owners share the cycle of their full rows.
 FIRST_SET_US = (MAX_AGE_STEPS + 2) * LIVENESS_STEP_US  # In a cold start, most echoes come by then.
 SPREAD_US = 2 * LIVENESS_STEP_US  # Of evidence, to the weakest readers of a large mesh.
@@ -34,6 +34,7 @@ class Reporter:
         self._echoed_tick = -1
         self._omitted_tick = -1  # Of the newest liveness set that has omitted this owner.
         self.has_many_repeaters = False  # Their turns may have no room for echoes.
+        self.median_margin_db = 0.0  # Of their turns.
         self._propagated_tick = -1  # The same, without the echoes that may not have left this area.
         self._predecessor_reports: dict[int, tuple[Row, int]] = {}
         self._echoed_position: Cell | None = None
@@ -41,7 +42,7 @@ class Reporter:
         self._is_full_row_due = False
         self._is_full_row_lost = False  # Then the next cycle has another, once.
         self._relayed_row_count = 0  # Of any owner's rows with cells, in the turns since an echo.
-        self._cycle_row_count = 0  # The same, since the last report.
+        self._spare_row_count = 0  # Since the last report, beyond the minimum of each turn.
         self._partial_echo_count = 0  # Successive reports whose telemetry no echo had.
         self.fix_us = 0  # When the client last wrote a position, changed or not.
         self.unechoed_row: Row | None = None  # The last report.
@@ -50,11 +51,14 @@ class Reporter:
         # Staggered by address: by each owner's own timer, full rows would coincide.
         phase = self._grid.get_cycle(self._address, slot) + self._address // FULL_ROW_GROUP_SIZE
         self._is_full_row_due |= phase % self._full_row_cycle_count == 0 or self._is_full_row_lost
-        self._is_full_row_lost, self._cycle_row_count = False, 0
+        self._is_full_row_lost, self._spare_row_count = False, 0
+
+    def note_turn(self) -> None:
+        self._spare_row_count -= MIN_RETRY_ROW_COUNT
 
     def note_relayed_rows(self, row_count: int) -> None:
         self._relayed_row_count += row_count
-        self._cycle_row_count += row_count
+        self._spare_row_count += row_count
 
     def choose_row(self, now_us: int) -> Row | None:
         """Return the row that is due, if any."""
@@ -96,7 +100,7 @@ class Reporter:
     def needs_retry(self) -> bool:
         """Return whether the last report seems lost. Lost telemetry first waits for a cycle."""
         row = self.unechoed_row
-        if self.has_many_repeaters and self._cycle_row_count < MIN_RETRY_ROW_COUNT:
+        if self.has_many_repeaters and self._spare_row_count <= 0:
             return False
         return row is not None and (
             row.tick > self._echoed_tick + 1
@@ -116,14 +120,17 @@ class Reporter:
         if not is_local:
             self._propagated_tick = max(self._propagated_tick, tick)
 
-    def note_set(self, item: LivenessSet, is_local: bool) -> None:
-        """Take a relay's liveness set."""
+    def note_set(self, item: LivenessSet, is_local: bool, margin_db: float) -> None:
+        """Take a relay's liveness set. A distant relay may omit a report that is on its way."""
         lag = 0 if item.mask >> self._address & 1 else dict(item.exceptions).get(self._address)
         step_tick_count = LIVENESS_STEP_US // TICK_US
         if lag or item.mask >> self._address & 1:
             self.note_evidence((item.step - (lag or 0)) * step_tick_count, is_local)
-        if not item.mask >> self._address & 1 and (
-            lag is not None or self._address >= self._grid.owner_count
+        if (
+            not item.mask >> self._address & 1
+            and (lag is not None or self._address >= self._grid.owner_count)
+            and margin_db >= self.median_margin_db
+            and item.step * step_tick_count > self._echoed_tick
         ):
             self._omitted_tick = max(self._omitted_tick, item.step * step_tick_count)
 
