@@ -18,7 +18,7 @@ def test_repeated_check_writes_the_same_summary(history):
     expected = check_run(history.output_directory, started_at=time.monotonic() - 100).summary
     result = run_check(history.output_directory)
     assert result.exit_code == 0
-    assert "p50 3.0  p99 3.0" in result.output
+    assert "half within 3 s, 99% within 3 s" in result.output
     assert "Promises: 3 not tested, 2 kept." in result.output
     assert json.loads((history.output_directory / "summary.json").read_text()) == expected
 

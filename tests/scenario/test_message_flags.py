@@ -40,6 +40,6 @@ def test_run_measures_flagged_messages(create_directory, tmp_path):
     result = CliRunner().invoke(main, ["run", str(source), *arguments])
     assert result.exit_code == 0
     summary = json.loads((tmp_path / "summary.json").read_text())
-    for name in ("urgent", "confirmation"):
+    for name, label in (("urgent", "if it is urgent"), ("confirmation", "order is confirmed")):
         assert 0 < summary[f"{name}_delay_s"]["max"] < 120
-        assert f"  {name}  " in result.output
+        assert label in result.output
