@@ -45,7 +45,7 @@ def check_write_results(index: RecordIndex) -> Iterator[Finding]:
 
 def check_shown_values(index: RecordIndex) -> Iterator[Finding]:
     """Each version has one value, which a client had asked its owner to write."""
-    values: dict[tuple[str, CellName, Version], Any] = {
+    values: dict[tuple[str, str, Version], Any] = {
         (node, write.cell, write.version): write.value for node, _, write in index.cell_updates
     }
     first_times_s: dict[tuple[str, CellName, Any], float] = {}

@@ -62,7 +62,7 @@ class RecordIndex:
 
         Only a text identifies its write: positions and telemetry repeat.
         """
-        unanswered_writes = {
+        unanswered_writes: dict[tuple[str, str, str], record.Write] = {
             (write.node, write.cell, write.value): write
             for writes in self.writes.values()
             for write in writes

@@ -107,7 +107,7 @@ def check_row_order(index: RecordIndex) -> Iterator[Finding]:
             yield _create_order_finding(read, owner, detail)
 
 
-def get_report_times_s(index: RecordIndex) -> dict[tuple[str, CellName, Version], float]:
+def get_report_times_s(index: RecordIndex) -> dict[tuple[str, str, Version], float]:
     """Return when each owner first reported each of its versions."""
     reports = [
         (time_s, (node, write.cell, write.version)) for node, time_s, write in index.cell_updates
@@ -131,7 +131,7 @@ def get_report_times_s(index: RecordIndex) -> dict[tuple[str, CellName, Version]
             if view.name == node
             for name, cell in list_cells(view)
         ]
-    times_s: dict[tuple[str, CellName, Version], float] = {}
+    times_s: dict[tuple[str, str, Version], float] = {}
     for time_s, key in sorted(reports, key=lambda report: report[0]):
         times_s.setdefault(key, time_s)
     # A response may overtake the subscription, so it dates only a version that the latter lacks.

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from audit.checks import Finding
 from audit.checks.index import CELL_NAMES, RecordIndex, is_present
 from audit.checks.order import get_report_times_s
-from cellmesh.client.model import CellName, InboxGap, NodeView, Version
+from cellmesh.client.model import InboxGap, NodeView, Version
 
 MAX_STALENESS_S = 60
 MAX_CONVERGENCE_S = 120
@@ -37,7 +37,7 @@ def _get_phase_name(index: RecordIndex, time_s: float) -> str | None:
 
 def _measure_staleness(index: RecordIndex, timing: Timing) -> None:
     """Staleness is the time since the owner stored the first version newer than the shown one."""
-    store_times_s = defaultdict[tuple[str, CellName], dict[Version, float]](dict)
+    store_times_s = defaultdict[tuple[str, str], dict[Version, float]](dict)
     for (node, name, version), time_s in get_report_times_s(index).items():
         store_times_s[node, name][version] = time_s
     sorted_times_s = {key: sorted(times_s.values()) for key, times_s in store_times_s.items()}

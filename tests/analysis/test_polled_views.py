@@ -8,7 +8,7 @@ import pytest
 from cellmesh.analysis.history.reading import History
 from cellmesh.analysis.history.schema import EventType
 from cellmesh.analysis.truth.versions import VersionIndex, get_cells
-from cellmesh.analysis.truth.views import ALL_KINDS, ReaderView, ResetIndex
+from cellmesh.analysis.truth.views import ReaderView, ResetIndex
 from cellmesh.node.host import HostState
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.scenario.model import Action, Event
@@ -54,7 +54,7 @@ class RecordedViews:
         is_gone = last_event.type is EventType.OWNER_GONE and not view.has_shown_owner(
             owner, last_event.time_us, time_us + 1
         )
-        ranks = view.ranks[view.find_rows(get_cells(owner, ALL_KINDS), np.array(time_us))]
+        ranks = view.ranks[view.find_rows(get_cells(owner, view.kinds), np.array(time_us))]
         return is_gone, {
             kind: self._labels[versions.version_ids[rank]]
             for kind, rank in enumerate(ranks)

@@ -13,7 +13,7 @@ from cellmesh.analysis.checks.stuck import check_stuck_copies
 from cellmesh.analysis.details import DetailWriter, NamedLag, NamedViolation, name_lags
 from cellmesh.analysis.history.reading import History
 from cellmesh.analysis.history.scenario_hashes import validate_scenario_files
-from cellmesh.analysis.history.schema import CELL_KIND_NAMES, EventType
+from cellmesh.analysis.history.schema import BASIC_KIND_NAMES, PLACE_KINDS, EventType
 from cellmesh.analysis.intervals import SECOND_US
 from cellmesh.analysis.metrics.airtime import measure_airtime
 from cellmesh.analysis.metrics.convergence import PeriodResult
@@ -76,7 +76,8 @@ def check_run(
     message_figures, excluded_shares = summarize_messages(outcomes)
     staleness = readers.sampler.summarize(totals.samples)
     periods = [period.summarize() for period in readers.periods]
-    record_counts = dict(zip(CELL_KIND_NAMES, totals.new_version_counts.tolist(), strict=True))
+    record_counts = dict(zip(BASIC_KIND_NAMES, totals.new_version_counts.tolist(), strict=False))
+    record_counts["place"] = int(totals.new_version_counts[PLACE_KINDS].sum())
     record_counts["message"] = sum(len(message.delivered_us) for message in run.ledger.messages)
     airtime = measure_airtime(history, record_counts, log)
     violations = _name_violations(run, log)

@@ -94,5 +94,5 @@ class ReaderPass:
         # Each cell's first row is its missing rank, and every later increase is a new version.
         first_ranks = run.versions.first_store_ranks[view.ranks]
         is_increase = np.diff(np.maximum.accumulate(first_ranks), prepend=-1) > 0
-        increase_counts = np.bincount(view.cells[is_increase] % KIND_COUNT)
-        totals.new_version_counts += increase_counts - run.history.node_count
+        increase_counts = np.bincount(view.cells[is_increase] % KIND_COUNT)[view.kinds]
+        totals.new_version_counts[view.kinds] += increase_counts - run.history.node_count

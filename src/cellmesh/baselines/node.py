@@ -170,7 +170,7 @@ class FloodingNode:
     def get_owner(self, now_us: int, address: int) -> OwnerView | None:
         if address != self._member.address:
             return self._table.get_owner(now_us, address)
-        cells = {
+        cells: dict[int, CellView] = {
             kind: CellView(copy, None if written_us is None else now_us - written_us)
             for kind, (copy, written_us) in self._own_cells.items()
         }

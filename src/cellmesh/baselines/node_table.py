@@ -6,7 +6,7 @@ from cellmesh.baselines.packet import Packet, Port
 from cellmesh.baselines.transmitter import SECOND_US
 from cellmesh.protocol.interface import CellView, OwnerState, OwnerView
 from cellmesh.protocol.provisioning import Member, Network, NodeKind
-from cellmesh.protocol.values import CellCopy, CellKind
+from cellmesh.protocol.values import CellCopy
 
 ONLINE_TIMEOUT_US = 2 * 3600 * SECOND_US
 
@@ -73,7 +73,7 @@ class NodeTable:
     def get_owner(self, now_us: int, address: int) -> OwnerView | None:
         member = self.get_member(address)
         if entry := self._entries.get(address):
-            cells = {CellKind(kind): CellView(copy, None) for kind, copy in entry.copies.items()}
+            cells = {kind: CellView(copy, None) for kind, copy in entry.copies.items()}
             return OwnerView(member, OwnerState.ALIVE, now_us - entry.heard_us, cells)
         if address in self._gone_heard_us:
             return OwnerView(member, OwnerState.GONE, now_us - self._gone_heard_us[address], {})

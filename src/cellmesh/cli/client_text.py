@@ -4,8 +4,11 @@ import math
 import time
 from collections.abc import Sequence
 
+import msgspec
+
 from cellmesh.cli.terminal import escape_text, format_table
 from cellmesh.client.model import (
+    PLACE_CELL_NAMES,
     CellWrite,
     Change,
     InboxGap,
@@ -13,8 +16,11 @@ from cellmesh.client.model import (
     LateCells,
     MeshStatus,
     NodeView,
+    Place,
+    PublishedPlace,
     SentMessage,
 )
+from cellmesh.client.places import list_places
 from cellmesh.gateways.presentation import describe_unverified_values, format_position
 
 NODE_COLUMNS = (
@@ -86,6 +92,29 @@ def format_missing(names: Sequence[str], nodes: Sequence[NodeView]) -> str:
     return format_table(rows)
 
 
+def format_places(places: Sequence[PublishedPlace]) -> str:
+    rows = [("NAME", "CATEGORY", "POSITION", "OWNER", "AGE", "ID", "NOTE")]
+    for each in places:
+        place, owner = each.place, each.owner + " (last known)" * each.is_last_known
+        rows.append(
+            (
+                escape_text(place.name),
+                place.category.replace("_", "-"),
+                _format_points(place),
+                escape_text(owner),
+                format_age(each.age_s),
+                str(place.place_id),
+                escape_text(place.note),
+            )
+        )
+    return format_table(rows)
+
+
+def _format_points(place: Place) -> str:
+    other_count = len(place.points) - 1
+    return format_position(place.points[0]) + f" and {other_count} more" * bool(other_count)
+
+
 def format_processes(status: MeshStatus) -> str:
     rows = [
         (node.name, node.state, str(node.pid or "-"), str(node.partition or "-"), node.host or "")
@@ -100,6 +129,8 @@ def format_change(change: Change) -> str:
             line = "  ".join(format_node_row(change.apply_late_cells())).rstrip()
             if change.late_cells:
                 line += "  (arrived after the gone report)"
+            if places := list_places([change]):
+                line += f"  [places: {', '.join(each.place.name for each in places)}]"
         case InboxMessage():
             line = (
                 f"{change.cursor}  {_format_timestamp(change.received_at)}  "
@@ -122,6 +153,10 @@ def format_change(change: Change) -> str:
                 state += f", confirmed by {counts.confirmed_count} of {counts.recipient_count}"
             state += ", URGENT" * change.urgent
             line = f"{change.message_id}  {state}  -> {change.recipient}: {change.text}"
+        case CellWrite(cell, value, _, state) if cell in PLACE_CELL_NAMES:
+            place = msgspec.convert(value, Place) if value else None
+            text = f"{place.name} at {_format_points(place)}" if place else "deleted"
+            line = f"place  {state}  {text}"
         case CellWrite(cell, value, _, state):
             if isinstance(value, dict):
                 value = " ".join(f"{key}={number}" for key, number in value.items())

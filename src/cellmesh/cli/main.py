@@ -33,6 +33,7 @@ COMMAND_MODULES = {
     "inbox": "client",
     "set": "client",
     "sos": "client",
+    "place": "place",
     "watch": "client",
     "stop": "drills",
     "kill": "drills",

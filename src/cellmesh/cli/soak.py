@@ -102,7 +102,7 @@ def report_outcomes(
     "--fire-day",
     "is_fire_day",
     is_flag=True,
-    help="Add urgent messages, confirmed orders and emergencies.",
+    help="Add urgent messages, confirmed orders, emergencies and places.",
 )
 @click.option("--reduce", "should_reduce", is_flag=True, help="Minimize each failure's faults.")
 @click.option("--faults", metavar="N,N|none", help="For one seed: apply only these faults.")

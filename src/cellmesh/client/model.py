@@ -4,7 +4,7 @@ Ages are durations in mesh seconds, which pass `speed` times as fast as real sec
 Timestamps are real Unix times, read on the node's machine.
 """
 
-from typing import Generic, Literal, TypeVar
+from typing import Any, Generic, Literal, TypeVar, get_args
 
 from msgspec import Struct
 from msgspec.structs import asdict, replace
@@ -17,9 +17,30 @@ MIN_UNIQUE_CURSOR = 2**40
 T = TypeVar("T")
 
 CellName = Literal["display_name", "position", "telemetry", "status", "emergency"]
+PlaceCellName = Literal[
+    "place_0",
+    "place_1",
+    "place_2",
+    "place_3",
+    "place_4",
+    "place_5",
+    "place_6",
+    "place_7",
+    "place_8",
+    "place_9",
+    "place_10",
+    "place_11",
+    "place_12",
+    "place_13",
+    "place_14",
+    "place_15",
+]
+PLACE_CELL_NAMES: tuple[PlaceCellName, ...] = get_args(PlaceCellName)
+PlaceCategory = Literal["marker", "drop_point", "hazard", "perimeter", "safety_zone"]
 CellState = Literal["pending", "acknowledged", "superseded", "unknown"]
 MessageState = Literal["pending", "acknowledged", "delivered"]
-Topic = Literal["nodes", "inbox", "writes"]
+# Released clients fail on the name of a place cell, so those writes have a topic of their own.
+Topic = Literal["nodes", "inbox", "writes", "place_writes"]
 
 
 class Version(Struct, frozen=True):
@@ -43,10 +64,31 @@ class Emergency(Struct, frozen=True):
     text: str  # Empty once it is cleared.
 
 
+class Place(Struct, frozen=True):
+    place_id: int  # It stays the same when the place is changed or renamed.
+    name: str
+    category: PlaceCategory
+    note: str
+    points: tuple[Position, ...]  # One point, or the vertices of a polygon, which is not closed.
+
+
 class Cell(Struct, Generic[T], frozen=True):
     value: T
     version: Version
     age_s: float | None  # An upper bound on the time since the write; None if unknown.
+
+
+PlaceCells = dict[PlaceCellName, Cell[Place | None]]  # A value of None is a deleted place.
+
+
+class PublishedPlace(Struct, frozen=True):
+    owner: str
+    owner_address: int
+    cell: PlaceCellName
+    place: Place
+    version: Version
+    age_s: float | None
+    is_last_known: bool  # Its owner is gone, or the node cannot vouch for this version yet.
 
 
 class LateCells(Struct, frozen=True):
@@ -57,6 +99,7 @@ class LateCells(Struct, frozen=True):
     telemetry: Cell[Telemetry] | None = None
     status: Cell[str] | None = None
     emergency: Cell[Emergency] | None = None
+    places: PlaceCells = {}
 
 
 class NodeView(Struct, frozen=True, tag="node", omit_defaults=True):
@@ -79,6 +122,7 @@ class NodeView(Struct, frozen=True, tag="node", omit_defaults=True):
     is_last_write_missing: bool = False  # Its shutdown notice names a write that has not arrived.
     is_reader_isolated: bool = False  # The node hears nobody, so its gone report says little.
     emergency: Cell[Emergency] | None = None
+    places: PlaceCells = {}
 
     def apply_late_cells(self) -> "NodeView":
         """Return the view with `late_cells`, if any, as its cells."""
@@ -119,8 +163,8 @@ class NodeInfo(Struct, frozen=True):
 class CellWrite(Struct, frozen=True, tag="cell_write"):
     """A version of one of the connected node's cells. `value` is what was stored."""
 
-    cell: CellName
-    value: str | dict[str, int | float | bool | str]
+    cell: CellName | PlaceCellName
+    value: str | dict[str, Any] | None  # None for a deleted place.
     version: Version
     state: CellState
 

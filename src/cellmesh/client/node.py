@@ -13,12 +13,16 @@ from cellmesh.client import requests
 from cellmesh.client.connection import Connection, RequestRefusedError, UnavailableError
 from cellmesh.client.directory import DataDirectory
 from cellmesh.client.model import (
+    PLACE_CELL_NAMES,
     CellState,
     CellWrite,
     Change,
     InboxItem,
     NodeInfo,
     NodeView,
+    PlaceCategory,
+    Position,
+    PublishedPlace,
     SentMessage,
     Topic,
 )
@@ -94,8 +98,7 @@ class NodeClient(_ConnectionOwner):
 
     def set_position(self, latitude: float, longitude: float) -> CellWrite:
         """Also stops the periodic position writes, across restarts, until `release_cell`."""
-        if not (math.isfinite(latitude) and math.isfinite(longitude)):  # JSON has no NaN.
-            raise RequestRefusedError(f"{latitude=} and {longitude=} must be finite")
+        _validate_finite(latitude, longitude)
         return self._send_request(requests.SetPosition(latitude, longitude), CellWrite)
 
     def set_telemetry(self, battery_percent: int, temperature_c: int) -> CellWrite:
@@ -115,6 +118,34 @@ class NodeClient(_ConnectionOwner):
     def clear_emergency(self) -> CellWrite:
         return self._send_request(requests.ClearEmergency(), CellWrite)
 
+    def set_place(
+        self,
+        name: str,
+        points: Iterable[Position | tuple[float, float]],
+        category: PlaceCategory | None = None,
+        note: str | None = None,
+        place_id: int | None = None,
+    ) -> CellWrite:
+        """Publish a point or a polygon, or change this node's place of that `place_id` or `name`.
+
+        A tuple is (latitude, longitude). A `category` or `note` of None stays as it is.
+        """
+        positions = tuple(
+            each if isinstance(each, Position) else Position(*each) for each in points
+        )
+        for position in positions:
+            _validate_finite(position.latitude, position.longitude)
+        request = requests.SetPlace(name, positions, category, note, place_id)
+        return self._send_request(request, CellWrite)
+
+    def delete_place(self, name: str | None = None, place_id: int | None = None) -> CellWrite:
+        """Delete this node's place of that `name`, or of that `place_id`."""
+        return self._send_request(requests.DeletePlace(name, place_id), CellWrite)
+
+    def list_places(self) -> list[PublishedPlace]:
+        """Return every owner's places, the last known ones included, by owner and name."""
+        return self._send_request(requests.ListPlaces(), list[PublishedPlace])
+
     def release_cell(self, cell: Literal["position", "telemetry"]) -> None:
         """Resume the periodic writes of `cell`."""
         self._connection.send_request(requests.ReleaseCell(cell), None)
@@ -129,6 +160,7 @@ class NodeClient(_ConnectionOwner):
             lambda: msgspec.structs.replace(write, state=self.get_cell_state(write)),
             lambda current: current.state != "pending",
             timeout_s,
+            "place_writes" if write.cell in PLACE_CELL_NAMES else "writes",
         )
 
     def send_message(
@@ -200,8 +232,8 @@ class NodeClient(_ConnectionOwner):
 
         "nodes" gives a `NodeView` when an owner's cells or state change. "inbox" gives each
         entry after `after_cursor`, by default only new ones. "writes" gives a `SentMessage` or
-        `CellWrite` for each write of this node and each change of its state. `after_received_at`
-        is as for `read_inbox`.
+        `CellWrite` for each write of this node and each change of its state, except for places,
+        which have "place_writes". `after_received_at` is as for `read_inbox`.
         """
         _validate_received_at(after_received_at)
         connection = self._connect()
@@ -223,9 +255,10 @@ class NodeClient(_ConnectionOwner):
         get_write: Callable[[], WriteT],
         is_complete: Callable[[WriteT], bool],
         timeout_s: float | None,
+        topic: Topic = "writes",
     ) -> WriteT:
         deadline_s = None if timeout_s is None else time.monotonic() + timeout_s
-        with self.subscribe(["writes"]) as subscription:
+        with self.subscribe([topic]) as subscription:
             while not is_complete(write := get_write()):
                 remaining_s = None if deadline_s is None else deadline_s - time.monotonic()
                 if remaining_s is not None and remaining_s <= 0:
@@ -235,6 +268,11 @@ class NodeClient(_ConnectionOwner):
 
     def _send_request(self, request: requests.NodeRequest, result_type: type[T]) -> T:
         return cast(T, self._connection.send_request(request, result_type))
+
+
+def _validate_finite(latitude: float, longitude: float) -> None:
+    if not (math.isfinite(latitude) and math.isfinite(longitude)):  # JSON has no NaN.
+        raise RequestRefusedError(f"{latitude=} and {longitude=} must be finite")
 
 
 def _validate_received_at(after_received_at: float | None) -> None:

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Raw, Struct
 
-from cellmesh.client.model import CellName, Topic, Version
+from cellmesh.client.model import CellName, PlaceCategory, PlaceCellName, Position, Topic, Version
 
 MAX_REQUEST_SIZE_BYTES = 256 * 1024
 MAX_INBOX_PAGE_SIZE = 1000
@@ -13,6 +13,7 @@ Cursor = Annotated[int, Meta(ge=0, lt=2**62)]
 IdempotencyKey = Annotated[str, Meta(min_length=1, max_length=64)]
 # Looking a name up normalizes it, in a time that is quadratic in a run of combining marks.
 Name = Annotated[str, Meta(max_length=256)]
+PlaceId = Annotated[int, Meta(ge=1, lt=2**32)]
 
 
 class Request(Struct, tag_field="method", forbid_unknown_fields=True, omit_defaults=True):
@@ -57,12 +58,29 @@ class ClearEmergency(Request, tag="clear_emergency"):
     pass
 
 
+class SetPlace(Request, tag="set_place"):
+    name: Name
+    points: tuple[Position, ...]
+    category: PlaceCategory | None = None
+    note: str | None = None
+    place_id: PlaceId | None = None
+
+
+class DeletePlace(Request, tag="delete_place"):
+    name: Name | None = None
+    place_id: PlaceId | None = None
+
+
+class ListPlaces(Request, tag="list_places"):
+    pass
+
+
 class ReleaseCell(Request, tag="release_cell"):
     cell: Literal["position", "telemetry"]
 
 
 class GetCellState(Request, tag="get_cell_state"):
-    cell: CellName
+    cell: CellName | PlaceCellName
     version: Version
 
 
@@ -108,6 +126,9 @@ NodeRequest = (
     | SetDisplayName
     | SetEmergency
     | ClearEmergency
+    | SetPlace
+    | DeletePlace
+    | ListPlaces
     | ReleaseCell
     | GetCellState
     | SendMessage

@@ -11,7 +11,6 @@ from pathlib import Path
 
 import msgspec
 
-from cellmesh.client.model import CellName
 from cellmesh.errors import InputError
 from cellmesh.live.views import CELL_NAMES
 from cellmesh.protocol.core.owner import OWN_KEY_PREFIX, OwnCell
@@ -70,7 +69,7 @@ class CellMirror:
             key: value for key, value in stored_records.items() if key in _CELL_KEYS.values()
         }
         self.manual_cells = set(manual_cells)
-        self.recovered_cells: list[CellName] = []  # Of which the file has a later write.
+        self.recovered_cells: list[str] = []  # Of which the file has a later write.
 
     def is_acknowledged(self, kind: int) -> bool:
         own = _read_cell(self._records, kind)

@@ -5,7 +5,7 @@ from collections import defaultdict
 
 import msgspec
 
-from cellmesh.client.model import CellName, CellState, CellWrite, Version
+from cellmesh.client.model import CellState, CellWrite, Version
 from cellmesh.live.node_store import NodeStore
 from cellmesh.live.views import CELL_NAMES, convert_cell_write, get_version
 from cellmesh.protocol.effects import CellStored
@@ -79,7 +79,7 @@ class CellStates:
         current = next(reversed(self._writes[CELL_NAMES[copy.kind]].values()), None)
         return current is not None and current.versions[-1] == get_version(copy)
 
-    def get_state(self, cell: CellName, version: Version) -> CellState:
+    def get_state(self, cell: str, version: Version) -> CellState:
         writes, index = self._writes[cell], self._find_index(cell, version)
         if index is None:
             return "unknown"
@@ -90,7 +90,7 @@ class CellStates:
     def describe_write(self, copy: CellCopy) -> CellWrite:
         return convert_cell_write(copy, self.get_state(CELL_NAMES[copy.kind], get_version(copy)))
 
-    def _find_index(self, cell: CellName, version: Version) -> int | None:
+    def _find_index(self, cell: str, version: Version) -> int | None:
         items = reversed(self._writes[cell].items())
         return next((index for index, write in items if version in write.versions), None)
 
@@ -102,7 +102,7 @@ class CellStates:
             if write.acknowledged_count > 1:
                 write.acknowledged_count -= 1
 
-    def _set_write(self, cell: CellName, index: int, write: _Write | None) -> None:
+    def _set_write(self, cell: str, index: int, write: _Write | None) -> None:
         """None deletes the write."""
         if write is None:
             del self._writes[cell][index]

@@ -5,7 +5,7 @@ import re
 import time
 from collections import defaultdict
 from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
-from typing import assert_never
+from typing import assert_never, get_args
 
 from msgspec.structs import replace
 
@@ -16,6 +16,7 @@ from cellmesh.client.connection import UnavailableError
 from cellmesh.client.directory import Manifest, resolve_name
 from cellmesh.client.model import (
     API_VERSION,
+    CellName,
     CellWrite,
     Change,
     Confirmation,
@@ -25,6 +26,7 @@ from cellmesh.client.model import (
     NodeView,
     SentMessage,
 )
+from cellmesh.client.places import list_places
 from cellmesh.errors import InputError
 from cellmesh.live import views
 from cellmesh.live.api_server import Stream
@@ -33,6 +35,7 @@ from cellmesh.live.cursors import count_read_entries
 from cellmesh.live.messages import WriteId
 from cellmesh.live.node_driver import NodeDriver
 from cellmesh.live.node_store import NodeStore
+from cellmesh.live.places import PlaceEditor
 from cellmesh.live.subscriptions import Subscriber
 from cellmesh.node import writes
 from cellmesh.node.host import NodeUnavailableError, WriteResult
@@ -144,6 +147,14 @@ class NodeApi:
                 return await self._write(writes.EmergencyWrite(text))
             case requests.ClearEmergency():
                 return await self._write(writes.EmergencyWrite(None))
+            case requests.SetPlace():
+                editor = PlaceEditor(self._member.address, _list_place_views(node, now_us))
+                return await self._write(editor.plan_change(request))
+            case requests.DeletePlace():
+                editor = PlaceEditor(self._member.address, _list_place_views(node, now_us))
+                return [await self._write(each) for each in editor.plan_deletion(request)][-1]
+            case requests.ListPlaces():
+                return list_places(_list_place_views(node, now_us))
             case requests.SendMessage():
                 return await self._send_message(request)
             case requests.ReleaseCell(cell):
@@ -199,7 +210,9 @@ class NodeApi:
             restored_cursor=self._store.settings.restored_cursor,
             migrated_inbox=self._store.settings.migrated_inbox,
             boot_ids=self._store.settings.boot_ids,
-            recovered_cells=self._store.get_recovered_cells(),
+            recovered_cells=tuple(
+                each for each in get_args(CellName) if each in self._store.get_recovered_cells()
+            ),
             received_airtime_s=self._driver.received_airtime_us / 1e6,
             transmitted_airtime_s=self._driver.transmitted_airtime_us / 1e6,
         )
@@ -409,6 +422,11 @@ class NodeApi:
     def _notify_write(self, write: CellWrite | SentMessage) -> None:
         for subscriber in self._subscribers:
             subscriber.notify_write(write)
+
+
+def _list_place_views(node: MeshNode, now_us: int) -> list[NodeView]:
+    owners = filter(views.has_places, node.list_owners(now_us))
+    return [views.convert_owner(owner, now_us) for owner in owners]
 
 
 def _resolve_numbered_name(noun: str, name: str, known_names: Sequence[str]) -> str:

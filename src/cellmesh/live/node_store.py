@@ -11,7 +11,6 @@ import msgspec
 
 from cellmesh.client.model import (
     MAX_SENT_MESSAGE_COUNT,
-    CellName,
     Confirmation,
     MessageState,
     SentMessage,
@@ -179,7 +178,7 @@ class NodeStore(SqliteStore):
     def read_newest_cursor(self) -> int:
         return read_cursor(self, self.get_inbox_size())
 
-    def get_recovered_cells(self) -> tuple[CellName, ...]:
+    def get_recovered_cells(self) -> tuple[str, ...]:
         return tuple(self._cell_mirror.recovered_cells)
 
     def is_cell_acknowledged(self, kind: int) -> bool:

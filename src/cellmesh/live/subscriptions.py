@@ -3,8 +3,19 @@
 import asyncio
 from collections.abc import Collection
 
-from cellmesh.client.model import MAX_SENT_MESSAGE_COUNT, CellWrite, SentMessage, Topic
+from cellmesh.client.model import (
+    MAX_SENT_MESSAGE_COUNT,
+    PLACE_CELL_NAMES,
+    CellWrite,
+    SentMessage,
+    Topic,
+)
 from cellmesh.protocol.values import CellCopy
+
+
+def _get_topic(write: CellWrite | SentMessage) -> Topic:
+    is_place = isinstance(write, CellWrite) and write.cell in PLACE_CELL_NAMES
+    return "place_writes" if is_place else "writes"
 
 
 class Subscriber:
@@ -39,7 +50,7 @@ class Subscriber:
             self.has_changes.set()
 
     def notify_write(self, write: CellWrite | SentMessage) -> None:
-        if "writes" not in self.topics:
+        if _get_topic(write) not in self.topics:
             return
         if isinstance(write, CellWrite):
             self.changed_cells[write.cell] = write
@@ -51,7 +62,7 @@ class Subscriber:
 
     def notify_replaced_write(self, write: CellWrite) -> None:
         """Report an earlier version of a cell, without displacing an unsent newer one."""
-        if "writes" in self.topics:
+        if _get_topic(write) in self.topics:
             self.replaced_cells.pop((write.cell, write.state), None)  # Keeps the order of changes.
             self.replaced_cells[write.cell, write.state] = write
             self.has_changes.set()

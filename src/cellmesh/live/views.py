@@ -1,11 +1,12 @@
 """Conversion of the protocol's values to those of the node API."""
 
-from collections.abc import Iterable
-from typing import Any
+from collections.abc import Iterable, Mapping
+from typing import Any, cast
 
 import msgspec
 
 from cellmesh.client.model import (
+    PLACE_CELL_NAMES,
     Cell,
     CellName,
     CellState,
@@ -16,13 +17,18 @@ from cellmesh.client.model import (
     InboxMessage,
     LateCells,
     NodeView,
+    Place,
+    PlaceCategory,
+    PlaceCellName,
     Position,
     Telemetry,
     Version,
 )
 from cellmesh.protocol.effects import HistoryReset, MessageDelivered
 from cellmesh.protocol.interface import CellView, OwnerState, OwnerView
+from cellmesh.protocol.places import list_coordinates, unpack_place
 from cellmesh.protocol.values import (
+    PLACE_KINDS,
     CellCopy,
     CellKind,
     MessageId,
@@ -33,12 +39,13 @@ from cellmesh.protocol.values import (
 from cellmesh.storage.store import InboxEntry
 
 MIN_UNVERIFIED_SILENCE_US = 120_000_000  # Clients take `unverified_cells` as a sign of silence.
-CELL_NAMES: dict[int, CellName] = {
+CELL_NAMES: dict[int, CellName | PlaceCellName] = {
     CellKind.IDENTITY: "display_name",
     CellKind.POSITION: "position",
     CellKind.TELEMETRY: "telemetry",
     CellKind.STATUS: "status",
     CellKind.EMERGENCY: "emergency",
+    **dict(zip(PLACE_KINDS, PLACE_CELL_NAMES, strict=True)),
 }
 
 
@@ -57,12 +64,14 @@ def get_version(copy: CellCopy) -> Version:
 
 def convert_owner(owner: OwnerView, uptime_us: int = 0) -> NodeView:
     member = owner.member
-    last_known: dict[str, Any] = {
-        CELL_NAMES[kind]: _convert_cell(cell) for kind, cell in owner.last_known.items()
-    }
+    last_known = _convert_cells(owner.last_known)
     silence_us = uptime_us if owner.last_heard_age_us is None else owner.last_heard_age_us
     is_silent = owner.state == OwnerState.GONE or silence_us >= MIN_UNVERIFIED_SILENCE_US
-    unverified_cells = _convert_copies(cell.copy for cell in owner.last_known.values() if is_silent)
+    unverified_cells = _convert_copies(
+        cell.copy
+        for kind, cell in owner.last_known.items()
+        if is_silent and kind not in PLACE_KINDS
+    )
     return NodeView(
         member.address,
         member.name,
@@ -80,11 +89,30 @@ def convert_owner(owner: OwnerView, uptime_us: int = 0) -> NodeView:
         is_last_write_missing=owner.is_last_write_missing,
         is_reader_isolated=owner.is_reader_isolated,
         emergency=_convert_cell(owner.cells.get(CellKind.EMERGENCY)),
+        places=_convert_places(owner.cells),
     )
 
 
+def has_places(owner: OwnerView) -> bool:
+    return any(kind in PLACE_KINDS for kind in (*owner.cells, *owner.last_known))
+
+
+def _convert_places(cells: Mapping[int, CellView]) -> dict[Any, Any]:
+    return {CELL_NAMES[k]: _convert_cell(cell) for k, cell in cells.items() if k in PLACE_KINDS}
+
+
+def _convert_cells(cells: Mapping[int, CellView]) -> dict[str, Any]:
+    """Return the fields of a `LateCells` that are set."""
+    fields: dict[str, Any] = {
+        CELL_NAMES[k]: _convert_cell(cell) for k, cell in cells.items() if k not in PLACE_KINDS
+    }
+    if len(fields) < len(cells):
+        fields["places"] = _convert_places(cells)
+    return fields
+
+
 def _convert_copies(copies: Iterable[CellCopy]) -> dict[str, Any]:
-    return {CELL_NAMES[copy.kind]: _convert_cell(CellView(copy, None)) for copy in copies}
+    return _convert_cells({copy.kind: CellView(copy, None) for copy in copies})
 
 
 def create_final_view(view: NodeView, copies: Iterable[CellCopy]) -> NodeView:
@@ -141,7 +169,9 @@ def _convert_cell(cell: CellView | None) -> Cell[Any] | None:
     return Cell(_convert_value(cell.copy), get_version(cell.copy), _convert_age(cell.value_age_us))
 
 
-def _convert_value(copy: CellCopy) -> str | Position | Telemetry | Emergency:
+def _convert_value(copy: CellCopy) -> str | Position | Telemetry | Emergency | Place | None:
+    if copy.kind in PLACE_KINDS:
+        return _convert_place(str(copy.value))
     if copy.kind == CellKind.EMERGENCY:
         text = unpack_emergency(str(copy.value))
         return Emergency(text is not None, text or "")
@@ -150,6 +180,15 @@ def _convert_value(copy: CellCopy) -> str | Position | Telemetry | Emergency:
     if copy.kind == CellKind.POSITION:
         return Position(*unpack_position(copy.value))
     return Telemetry(*unpack_telemetry(copy.value))
+
+
+def _convert_place(value: str) -> Place | None:
+    if (place := unpack_place(value)) is None:
+        return None
+    points = tuple(Position(*each) for each in list_coordinates(place))
+    return Place(
+        place.place_id, place.name, cast(PlaceCategory, place.category), place.note, points
+    )
 
 
 def _convert_age(age_us: int | None) -> float | None:

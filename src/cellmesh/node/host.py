@@ -20,15 +20,24 @@ from cellmesh.node.writes import (
     DisplayNameWrite,
     EmergencyWrite,
     MessageSend,
+    PlaceWrite,
     PositionWrite,
     StatusWrite,
     TelemetryWrite,
     Write,
 )
 from cellmesh.protocol.effects import Effects, ShutdownCompleted, Transmission
-from cellmesh.protocol.interface import AlertingNode, BootContext, MeshNode, NodeFactory
+from cellmesh.protocol.interface import (
+    AlertingNode,
+    BootContext,
+    MeshNode,
+    NodeFactory,
+    PlacePublishingNode,
+)
+from cellmesh.protocol.places import pack_place
 from cellmesh.protocol.provisioning import Provisioning
 from cellmesh.protocol.values import (
+    PLACE_KINDS,
     CellCopy,
     CellKind,
     MessageId,
@@ -331,7 +340,7 @@ class NodeHost:
                 self.recorder.record_refused_send(time_us, write.recipient, write.text)
                 self.recorder.record_flags(time_us, write.is_urgent, write.needs_confirmation)
             else:
-                self.recorder.record_refused_cell_write(time_us, _CELL_KINDS[type(write)])
+                self.recorder.record_refused_cell_write(time_us, _get_cell_kind(write))
             self._write_callbacks.popleft()(error)
         self._start_effects(time_us, node.take_effects() or Effects())
         self._update_due_time(time_us)
@@ -442,6 +451,10 @@ class NodeHost:
             )
 
 
+def _get_cell_kind(write: CellWrite) -> int:
+    return PLACE_KINDS[write.index] if isinstance(write, PlaceWrite) else _CELL_KINDS[type(write)]
+
+
 def _send_message(node: MeshNode, now_us: int, send: MessageSend) -> MessageId:
     flags = (send.is_urgent, send.needs_confirmation)
     if any(flags) and isinstance(node, AlertingNode):
@@ -466,3 +479,7 @@ def _write_cell(node: MeshNode, now_us: int, write: CellWrite) -> tuple[CellCopy
             if not isinstance(node, AlertingNode):
                 raise WriteRefusedError("this protocol has no emergency cell")
             return node.write_emergency(now_us, text), pack_emergency(text)
+        case PlaceWrite(index, place):
+            if not isinstance(node, PlacePublishingNode):
+                raise WriteRefusedError("this protocol has no places")
+            return node.write_place(now_us, index, place), pack_place(place)

@@ -2,6 +2,8 @@
 
 import msgspec
 
+from cellmesh.protocol.places import PlaceValue
+
 
 class _Write(msgspec.Struct, frozen=True, array_like=True, tag=True):
     pass
@@ -29,6 +31,11 @@ class EmergencyWrite(_Write, frozen=True):
     text: str | None  # None clears the emergency.
 
 
+class PlaceWrite(_Write, frozen=True):
+    index: int  # In `PLACE_KINDS`.
+    place: PlaceValue | None  # None deletes the place.
+
+
 class MessageSend(_Write, frozen=True):
     recipient: str  # "#channel" or a node's name.
     text: str
@@ -36,5 +43,7 @@ class MessageSend(_Write, frozen=True):
     needs_confirmation: bool = False
 
 
-CellWrite = PositionWrite | TelemetryWrite | StatusWrite | DisplayNameWrite | EmergencyWrite
+CellWrite = (
+    PositionWrite | TelemetryWrite | StatusWrite | DisplayNameWrite | EmergencyWrite | PlaceWrite
+)
 Write = CellWrite | MessageSend

@@ -7,8 +7,9 @@ from enum import StrEnum
 from typing import NamedTuple, Protocol, runtime_checkable
 
 from cellmesh.protocol.effects import Effects
+from cellmesh.protocol.places import PlaceValue
 from cellmesh.protocol.provisioning import Member, Provisioning
-from cellmesh.protocol.values import CellCopy, CellKind, MessageId
+from cellmesh.protocol.values import CellCopy, MessageId
 
 
 class OwnerState(StrEnum):
@@ -35,10 +36,10 @@ class OwnerView:
     member: Member
     state: OwnerState
     last_heard_age_us: int | None
-    cells: Mapping[CellKind, CellView]  # The readable cells.
+    cells: Mapping[int, CellView]  # The readable cells, by `CellCopy.kind`.
     # Every stored value that is not readable: a gone owner's, and one that a restarted reader
     # cannot yet vouch for. Each is the newest version that the node holds.
-    last_known: Mapping[CellKind, CellView] = field(default_factory=dict)
+    last_known: Mapping[int, CellView] = field(default_factory=dict)
     has_shut_down: bool = False  # The owner is gone by a clean shutdown, not by silence.
     # Its shutdown notice names a status or display name that this node does not have yet.
     is_last_write_missing: bool = False
@@ -135,6 +136,14 @@ class AlertingNode(Protocol):
 
     def get_confirmation(self, message_id: MessageId) -> ConfirmationView | None:
         """Return None unless the message is in this node's ring and needs confirmation."""
+
+
+@runtime_checkable
+class PlacePublishingNode(Protocol):
+    """An optional addition to `MeshNode`."""
+
+    def write_place(self, now_us: int, index: int, place: PlaceValue | None) -> CellCopy:
+        """Write the cell of kind `PLACE_KINDS[index]`. A `place` of None deletes it."""
 
 
 NodeFactory = Callable[[BootContext], MeshNode]

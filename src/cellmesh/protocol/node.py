@@ -6,12 +6,14 @@ from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import IDENTITY, STATUS, TELEMETRY
 from cellmesh.protocol.effects import Effects, ShutdownCompleted
 from cellmesh.protocol.interface import BootContext, ConfirmationView, OwnerView, WriteState
+from cellmesh.protocol.places import PlaceValue, pack_place
 from cellmesh.protocol.sync.engine import Gossip
 from cellmesh.protocol.values import (
     MAX_DISPLAY_NAME_SIZE_BYTES,
     MAX_EMERGENCY_SIZE_BYTES,
     MAX_MESSAGE_SIZE_BYTES,
     MAX_STATUS_SIZE_BYTES,
+    PLACE_KINDS,
     CellCopy,
     MessageId,
     WriteRefusedError,
@@ -102,6 +104,9 @@ class CellNode:
         copy = self._state.write_emergency(pack_emergency(text), now_us)
         self.next_deadline_us = self._plan_timer(now_us + 1)
         return copy
+
+    def write_place(self, now_us: int, index: int, place: PlaceValue | None) -> CellCopy:
+        return self._write_cell(now_us, PLACE_KINDS[index], pack_place(place))
 
     def send_message(self, now_us: int, recipient: str, text: str) -> MessageId:
         return self.send_flagged_message(now_us, recipient, text, False, False)

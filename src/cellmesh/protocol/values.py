@@ -12,6 +12,7 @@ RING_SIZE = 128
 MIN_TEMPERATURE_C = -64
 MAX_TEMPERATURE_C = 127
 UNITS_PER_DEGREE = 10_000_000
+PLACE_KINDS = range(16, 32)  # The kinds of an owner's place cells. See `places.py`.
 
 
 class WriteRefusedError(ValueError):
@@ -34,7 +35,7 @@ class CellCopy(NamedTuple):
     """
 
     owner: int
-    kind: int  # A `CellKind`.
+    kind: int  # A `CellKind`, or one of `PLACE_KINDS`.
     epoch: int
     session_id: int  # 32 bits.
     sequence: int

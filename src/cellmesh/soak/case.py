@@ -52,7 +52,10 @@ FAULT_SCRIPTS: dict[str, ScriptFactory] = {
 DIRECTED_SCRIPTS: dict[str, ScriptFactory] = {
     script.__name__: script for script in (network_faults.bring_old_session,)
 }
-ALL_SCRIPTS = FAULT_SCRIPTS | DIRECTED_SCRIPTS | {"write_emergencies": fire_day.write_emergencies}
+FIRE_DAY_SCRIPTS: dict[str, ScriptFactory] = {
+    script.__name__: script for script in (fire_day.write_emergencies, fire_day.write_places)
+}
+ALL_SCRIPTS = FAULT_SCRIPTS | DIRECTED_SCRIPTS | FIRE_DAY_SCRIPTS
 DIRECTED_FAULT_PROBABILITY = 0.1
 
 
@@ -165,8 +168,8 @@ def draw_size_class(seed: int) -> SizeClass:
 
 def add_fire_day(case: SoakCase) -> SoakCase:
     scenario = fire_day.flag_messages(create_rng(case.seed, "soak", "fire-day"), case.scenario)
-    fault = Fault(len(case.faults) + 1, fire_day.write_emergencies.__name__, 0)
-    return replace(case, scenario=scenario, faults=(*case.faults, fault))
+    faults = (Fault(*each, 0) for each in enumerate(FIRE_DAY_SCRIPTS, len(case.faults) + 1))
+    return replace(case, scenario=scenario, faults=(*case.faults, *faults))
 
 
 def create_case(seed: int) -> SoakCase:

@@ -24,8 +24,12 @@ PURPOSES = (
     "overhead",
 )
 
-CELL_KIND_NAMES = ("identity", "position", "telemetry", "status", "emergency")
-IDENTITY, POSITION, TELEMETRY, STATUS, EMERGENCY = range(len(CELL_KIND_NAMES))
+BASIC_KIND_NAMES = ("identity", "position", "telemetry", "status", "emergency")
+IDENTITY, POSITION, TELEMETRY, STATUS, EMERGENCY = range(len(BASIC_KIND_NAMES))
+PLACE_KINDS = range(16, 32)
+CELL_KIND_NAMES = dict(enumerate(BASIC_KIND_NAMES)) | {
+    kind: f"place_{index}" for index, kind in enumerate(PLACE_KINDS)
+}
 
 Copy = tuple[int, int, int, int, int, int | str]
 """(owner, kind, epoch, session_id, sequence, value)"""

@@ -4,10 +4,10 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from cellmesh.analysis.history.reading import EVENT_TYPES, NULL, History
-from cellmesh.analysis.history.schema import CELL_KIND_NAMES, EventType
+from cellmesh.analysis.history.schema import BASIC_KIND_NAMES, CELL_KIND_NAMES, EventType
 from cellmesh.analysis.intervals import NEVER_US, Floats, Integers
 
-KIND_COUNT = len(CELL_KIND_NAMES)
+KIND_COUNT = max(CELL_KIND_NAMES) + 1
 UNITS_PER_DEGREE = 10_000_000
 
 
@@ -15,6 +15,12 @@ def get_cells(owners: ArrayLike, kinds: ArrayLike) -> Integers:
     """Return the index of each cell among all cells."""
     cells: Integers = np.asarray(owners, np.int64) * KIND_COUNT + np.asarray(kinds, np.int64)
     return cells
+
+
+def list_used_kinds(history: History) -> Integers:
+    """Return the basic kinds, and those of the place cells that the run has a version of."""
+    kinds = np.intersect1d(history.versions["kind"], list(CELL_KIND_NAMES))
+    return np.union1d(kinds, range(len(BASIC_KIND_NAMES)))
 
 
 def decode_positions(values: Integers) -> tuple[Floats, Floats]:
@@ -65,7 +71,7 @@ def _list_stores(history: History) -> Integers:
         [[rows, events["version_id"][rows], events["origin_version_id"][rows]], restored[[0, 1, 1]]]
     )
     is_own = columns["owner"][stores[1]] == events["node"][stores[0]]
-    return stores[:, is_own & (columns["kind"][stores[1]].astype(np.uint8) < KIND_COUNT)]
+    return stores[:, is_own & np.isin(columns["kind"][stores[1]], list(CELL_KIND_NAMES))]
 
 
 class VersionIndex:
@@ -148,7 +154,7 @@ class VersionIndex:
             int(self._columns[name][version_id])
             for name in ("kind", "epoch", "session_id", "sequence")
         )
-        kind_name = CELL_KIND_NAMES[kind] if 0 <= kind < KIND_COUNT else f"kind {kind}"
+        kind_name = CELL_KIND_NAMES.get(kind, f"kind {kind}")
         return f"{kind_name}(epoch={epoch} session_id={session_id} sequence={sequence})"
 
     def describe_rank(self, rank: int) -> str:

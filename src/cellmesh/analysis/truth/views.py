@@ -13,9 +13,7 @@ from cellmesh.analysis.intervals import (
     combine_keys,
     expand_ranges,
 )
-from cellmesh.analysis.truth.versions import KIND_COUNT, VersionIndex, get_cells
-
-ALL_KINDS = np.arange(KIND_COUNT)
+from cellmesh.analysis.truth.versions import KIND_COUNT, VersionIndex, get_cells, list_used_kinds
 
 
 class Runs(NamedTuple):
@@ -33,6 +31,7 @@ class ResetIndex:
     def __init__(self, history: History) -> None:
         self._events = history.events
         self._node_count = history.node_count
+        self.kinds = list_used_kinds(history)
         self._rows = history.find_events(EventType.CRASH, EventType.STOP, EventType.OWNER_GONE)
         self._rows = self._rows[self._events["owner"][self._rows] < history.node_count]
         self._first_indexes = self._events["node"][self._rows].searchsorted(
@@ -46,16 +45,18 @@ class ResetIndex:
             np.concatenate([[first_value], self._events[name][rows]], dtype=np.int64)
             for name, first_value in (("owner", NULL), ("time_us", 0), ("copy_row_count", 0))
         )
-        counts = np.where(owners == NULL, self._node_count, 1) * KIND_COUNT
+        counts = np.where(owners == NULL, self._node_count, 1)
         return (
-            expand_ranges(get_cells(owners.clip(0), 0), counts),
-            times_us.repeat(counts),
-            copy_row_counts.repeat(counts),
+            get_cells(expand_ranges(owners.clip(0), counts)[:, None], self.kinds).ravel(),
+            times_us.repeat(counts * len(self.kinds)),
+            copy_row_counts.repeat(counts * len(self.kinds)),
         )
 
 
 class ReaderView:
-    """Each change of a shown cell, sorted by cell and then in order. Every cell has a row at 0.
+    """Each change of a shown cell, sorted by cell and then in order. Each cell has a row at 0.
+
+    It has the cells of `kinds`.
 
     Copies that their owner had not stored are left out. When the owner stores a shown version
     again, the view gets a row with the new rank. `is_recorded` is false for such a row.
@@ -65,6 +66,7 @@ class ReaderView:
         self, reader: int, copies: Columns, versions: VersionIndex, resets: ResetIndex
     ) -> None:
         self.reader = reader
+        self.kinds = resets.kinds
         self._is_missing = versions.is_missing
         ranks = versions.find_ranks(copies["version_id"], copies["time_us"])
         cells = versions.cells[ranks]
@@ -115,9 +117,14 @@ class ReaderView:
         ].all()
 
     def find_runs(
-        self, owners: Integers, starts_us: Integers, ends_us: Integers, kinds: Integers = ALL_KINDS
+        self,
+        owners: Integers,
+        starts_us: Integers,
+        ends_us: Integers,
+        kinds: Integers | None = None,
     ) -> Runs:
         """Return what the reader showed for the cells `kinds` of each owner within each window."""
+        kinds = self.kinds if kinds is None else kinds
         windows = np.flatnonzero(starts_us < ends_us)
         cells = get_cells(owners[windows, None], kinds).ravel()
         windows = windows.repeat(len(kinds))

@@ -19,6 +19,7 @@ from typing import Any
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.clock import WALL_MARGIN_US, MeshClock
+from cellmesh.protocol.core.columns import iterate_column
 from cellmesh.protocol.core.confirmations import ConfirmedSets
 from cellmesh.protocol.core.directory import BodyCodec, Directory
 from cellmesh.protocol.core.gaps import GapPolicy, MissingMessages
@@ -51,7 +52,7 @@ from cellmesh.protocol.core.urgency import UrgentLimit
 from cellmesh.protocol.effects import SessionStarted
 from cellmesh.protocol.interface import ConfirmationView, OwnerState, OwnerView, WriteState
 from cellmesh.protocol.provisioning import Member
-from cellmesh.protocol.values import CellCopy, CellKind, MessageId
+from cellmesh.protocol.values import CellCopy, MessageId
 
 RECORD_FORMAT_KEY = "format"
 RECORD_FORMAT_VERSION = 7
@@ -74,7 +75,7 @@ class NodeState:
         self.store = store = RecordStore(context)
         self.directory = directory = Directory(context)
         self._owner = Owner(context, clock, store)
-        for cell in filter(None, store.cells[MEMBER]):
+        for cell in iterate_column(store.cells[MEMBER]):
             directory.add_member(cell)
         self.presence = Presence(context, clock, store, directory, catch_up_us)
         self._outbox = Outbox(context, clock, store, directory, codec)
@@ -198,8 +199,8 @@ class NodeState:
             is_isolated = now_us > max(0, self._contact_us) + self.presence.catch_up_us
             return self.presence.view_owner(member, is_isolated, now_us)
         views = {
-            CellKind(kind): view_cell(context, self.store, context.address, kind, now_us)
-            for kind in CLIENT_KINDS
+            kind: view_cell(context, self.store, context.address, kind, now_us)
+            for kind in self.store.list_client_kinds(context.address)
         }
         cells = {kind: view for kind, view in views.items() if view}
         return OwnerView(member, OwnerState.ALIVE, 0, cells)

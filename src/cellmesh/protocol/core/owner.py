@@ -18,7 +18,6 @@ from cellmesh.protocol.core.records import (
     ROW_KINDS,
     SECOND_MS,
     TELEMETRY,
-    TEXT_KINDS,
     Cell,
     compute_text_hash,
     create_copy,
@@ -60,9 +59,7 @@ class Owner:
         for kind, own in context.load_records(OWN_KEY_PREFIX, OwnCell):
             own.value = freeze_value(own.value)
             self._own[int(kind)] = own
-            store.cells[int(kind)][self._address] = Cell(
-                self._address, int(kind), own.stamp, own.value
-            )
+            store.load_cell(Cell(self._address, int(kind), own.stamp, own.value))
 
     def get_cell(self, kind: int) -> Cell | None:
         return self._store.cells[kind][self._address]
@@ -180,7 +177,7 @@ class Owner:
         return *(cell and cell[2:] for cell in cells), self._compute_text_hash()
 
     def _compute_text_hash(self) -> int:
-        return compute_text_hash(*map(self.get_cell, TEXT_KINDS))
+        return compute_text_hash(*self._store.list_text_cells(self._address))
 
     def _find_write_time_us(self, kind: int) -> int | None:
         """Return the monotonic time of the write, if its stamp may be from a lagging clock."""

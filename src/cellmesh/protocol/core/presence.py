@@ -10,13 +10,15 @@ from collections.abc import Iterable, Sequence
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US, NodeContext
 from cellmesh.protocol.core.clock import MILLISECOND_US, WALL_MARGIN_US, MeshClock
+from cellmesh.protocol.core.columns import create_table
 from cellmesh.protocol.core.directory import Directory
 from cellmesh.protocol.core.records import (
+    BASIC_KINDS,
     CLIENT_KINDS,
     END,
     POSITION,
+    ROW_KINDS,
     TELEMETRY,
-    TEXT_KINDS,
     Cell,
     compute_text_hash,
     create_copy,
@@ -28,7 +30,6 @@ from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.effects import GoneWithdrawn, OwnerGone
 from cellmesh.protocol.interface import CellView, OwnerState, OwnerView
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT, Member
-from cellmesh.protocol.values import CellKind
 
 GONE_TIMEOUT_US = 900 * SECOND_US
 SHUTDOWN_NOTICE_US = 120 * SECOND_US  # Every reader reports a clean shutdown within this time.
@@ -37,7 +38,8 @@ END_MARGIN_US = 35 * SECOND_US  # A node stops within 30 s of its end, whose age
 SILENCE_STORE_INTERVAL_US = 30 * SECOND_US
 GONE_KEY = "gone"
 SILENCES_KEY = "silences"
-ALL_KINDS_MASK = (1 << len(CLIENT_KINDS)) - 1
+ALL_KINDS_MASK = sum(1 << kind for kind in CLIENT_KINDS)
+TEXT_KINDS_MASK = ALL_KINDS_MASK - sum(1 << kind for kind in ROW_KINDS)
 
 
 class Presence:
@@ -64,7 +66,7 @@ class Presence:
         self.lagging_offset_us = 0  # Of that clock.
         self.disowned_cells: list[Cell] = []  # A later row of the last frame lacked each.
         # By kind and owner: when the held version, or an earlier one, was the owner's newest.
-        self._proofs_us = [[DISTANT_PAST_US] * MAX_NODE_COUNT for _ in CLIENT_KINDS]
+        self._proofs_us = create_table(BASIC_KINDS, DISTANT_PAST_US)
         self._text_hashes = [0] * MAX_NODE_COUNT  # Of the full row that proves the telemetry.
         self._last_rows: list[Row | None] = [None] * MAX_NODE_COUNT  # Most rows are repeats.
         self._vouched_masks = [0] * MAX_NODE_COUNT  # By owner, a bit for each kind.
@@ -214,10 +216,10 @@ class Presence:
 
     def view_owner(self, member: Member, is_isolated: bool, now_us: int) -> OwnerView:
         address, mask = member.address, self._vouched_masks[member.address]
-        cells: tuple[dict[CellKind, CellView], ...] = ({}, {})
-        for kind in CLIENT_KINDS:
+        cells: tuple[dict[int, CellView], ...] = ({}, {})
+        for kind in self._store.list_client_kinds(address):
             if view := view_cell(self._context, self._store, address, kind, now_us):
-                cells[mask >> kind & 1][CellKind(kind)] = view
+                cells[mask >> kind & 1][kind] = view
         state = OwnerState.ALIVE if mask else OwnerState.CATCHING_UP
         end, is_gone = self._get_end(address), address in self._gone
         heard_us = self.heard_us[address]
@@ -236,10 +238,9 @@ class Presence:
         """Return when the owner is last known to have had no newer version than `cell`."""
         if cell.kind == END:  # No row names it, and evidence of a later boot ends its effect.
             return self.heard_us[cell.owner]
-        if cell.kind not in TEXT_KINDS:
+        if cell.kind in ROW_KINDS:
             return DISTANT_PAST_US
-        cells, address = self._store.cells, cell.owner
-        texts = (cell if kind == cell.kind else cells[kind][address] for kind in TEXT_KINDS)
+        address, texts = cell.owner, self._store.list_text_cells(cell.owner, cell)
         is_named = compute_text_hash(*texts) == self._text_hashes[address]
         return self._proofs_us[TELEMETRY][address] if is_named else DISTANT_PAST_US
 
@@ -325,8 +326,7 @@ class Presence:
         return is_new
 
     def _has_texts(self, address: int, text_hash: int) -> bool:
-        cells = self._store.cells
-        return text_hash == compute_text_hash(*(cells[kind][address] for kind in TEXT_KINDS))
+        return text_hash == compute_text_hash(*self._store.list_text_cells(address))
 
     def _get_silence_start_us(self, address: int) -> int:
         """A restarted node may have heard the owner just before it stopped."""
@@ -337,7 +337,8 @@ class Presence:
         cells = self._store.cells
         if (end := cells[END][address]) is None:
             return None
-        if any((cell := cells[kind][address]) and cell.stamp > end.stamp for kind in CLIENT_KINDS):
+        kinds = self._store.list_client_kinds(address)
+        if any((cell := cells[kind][address]) and cell.stamp > end.stamp for kind in kinds):
             return None
         return end if self.heard_us[address] <= self._get_end_us(end) + END_MARGIN_US else None
 
@@ -392,9 +393,11 @@ class Presence:
             and proofs_us[TELEMETRY][address] >= since_us
             and self._has_texts(address, self._text_hashes[address])
         )
-        for kind in CLIENT_KINDS:
+        text_mask = TEXT_KINDS_MASK if has_text_proof else 0
+        self._vouched_masks[address] |= text_mask  # It also covers the place cells that are absent.
+        for kind in self._store.list_client_kinds(address):
             is_proven = proofs_us[kind][address] >= since_us
-            if not mask >> kind & 1 and (is_proven or (has_text_proof and kind in TEXT_KINDS)):
+            if not mask >> kind & 1 and (is_proven or text_mask >> kind & 1):
                 self._vouched_masks[address] |= 1 << kind
                 if cell := self._store.cells[kind][address]:
                     effects.shown_copies.append(create_copy(self._context.network, cell))

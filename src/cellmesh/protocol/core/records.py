@@ -13,11 +13,19 @@ import msgspec
 
 from cellmesh.protocol.core.grid import get_coordinates
 from cellmesh.protocol.provisioning import Network
-from cellmesh.protocol.values import RING_SIZE, CellCopy, CellKind, MessageId, pack_position
+from cellmesh.protocol.values import (
+    PLACE_KINDS,
+    RING_SIZE,
+    CellCopy,
+    CellKind,
+    MessageId,
+    pack_position,
+)
 
-IDENTITY, POSITION, TELEMETRY, STATUS, EMERGENCY = CLIENT_KINDS = tuple(map(int, CellKind))
+IDENTITY, POSITION, TELEMETRY, STATUS, EMERGENCY = BASIC_KINDS = tuple(map(int, CellKind))
+CLIENT_KINDS = frozenset((*BASIC_KINDS, *PLACE_KINDS))
 ROW_KINDS = (POSITION, TELEMETRY)
-TEXT_KINDS = (IDENTITY, STATUS, EMERGENCY)
+TEXT_KINDS = (IDENTITY, STATUS, EMERGENCY)  # An owner's places count as text cells too.
 END = 5  # A clean shutdown: (position, telemetry, text hash), each cell as (stamp, value) or None.
 MEMBER = 6  # A walk-in's identity: (name, kind, channels, public key).
 SITE = 7  # Where a repeater stands, in units of `SITE_UNIT_M`.
@@ -145,10 +153,9 @@ def compute_fingerprint(fields: tuple[Any, ...]) -> int:
     return int.from_bytes(hashlib.blake2s(msgspec.msgpack.encode(fields), digest_size=8).digest())
 
 
-def compute_text_hash(identity: Cell | None, status: Cell | None, emergency: Cell | None) -> int:
+def compute_text_hash(identity: Cell | None, status: Cell | None, *others: Cell | None) -> int:
     """Return the hash by which a full row names the text cells. It is 0 only if there is none."""
-    # Stored ends have hashes of only the first two.
-    cells = (identity, status) if emergency is None else (identity, status, emergency)
+    cells = (identity, status, *filter(None, others))  # Stored ends hash only the first two.
     return compute_fingerprint(cells) % ((1 << TEXT_HASH_BITS) - 1) + 1 if any(cells) else 0
 
 

@@ -11,9 +11,12 @@ from collections.abc import Iterator, Sequence
 from itertools import chain
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.core.columns import Column, create_table, iterate_column
 from cellmesh.protocol.core.records import (
+    BASIC_KINDS,
     KIND_COUNT,
     ROW_KINDS,
+    TEXT_KINDS,
     Cell,
     Key,
     Link,
@@ -24,8 +27,7 @@ from cellmesh.protocol.core.records import (
     is_newer_cell,
     is_ring_ahead,
 )
-from cellmesh.protocol.provisioning import MAX_NODE_COUNT
-from cellmesh.protocol.values import RING_SIZE
+from cellmesh.protocol.values import PLACE_KINDS, RING_SIZE
 
 CELL_KEY_PREFIX = "cells/"
 MESSAGE_KEY_PREFIX = "messages/"
@@ -44,9 +46,10 @@ class RecordStore:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         # By kind and owner. `Owner` stores this node's own cells.
-        self.cells: list[list[Cell | None]] = [[None] * MAX_NODE_COUNT for _ in range(KIND_COUNT)]
+        self.cells: list[Column[Cell | None]] = create_table(range(KIND_COUNT), None)
         # Lower bounds, on the monotonic clock, of the times of those writes.
-        self.written_us = [[DISTANT_PAST_US] * MAX_NODE_COUNT for _ in range(KIND_COUNT)]
+        self.written_us = create_table(range(KIND_COUNT), DISTANT_PAST_US)
+        self._place_kinds: dict[int, tuple[int, ...]] = {}  # By owner: the held ones, ascending.
         self.rings: dict[int, dict[Link, Message]] = {}  # By sender.
         self._retained: dict[int, dict[Link, Message]] = {}  # By sender.
         self._receipts: dict[int, dict[Link, Receipt]] = {}  # By sender. Each is a ring too.
@@ -64,6 +67,18 @@ class RecordStore:
             return self._receipts.get(sender, {}).get(link)
         return self.rings.get(sender, {}).get(link) or self._retained.get(sender, {}).get(link)
 
+    def list_client_kinds(self, owner: int) -> tuple[int, ...]:
+        """Return the basic kinds, and those of the owner's held place cells."""
+        return BASIC_KINDS + self._place_kinds.get(owner, ())
+
+    def list_text_cells(self, owner: int, candidate: Cell | None = None) -> list[Cell | None]:
+        """Return the arguments of `compute_text_hash`, with `candidate` for its held version."""
+        kinds = TEXT_KINDS + self._place_kinds.get(owner, ())
+        if candidate is None:
+            return [self.cells[kind][owner] for kind in kinds]
+        kinds = tuple(sorted({*kinds, candidate.kind}))
+        return [candidate if kind == candidate.kind else self.cells[kind][owner] for kind in kinds]
+
     def get_created_us(self, record: Record) -> int:
         if isinstance(record, Cell):
             return self.written_us[record.kind][record.owner]
@@ -76,7 +91,7 @@ class RecordStore:
     def iterate_records(self) -> Iterator[Record]:
         """Yield all records except row cells."""
         for kind, cells in enumerate(self.cells):
-            yield from () if kind in ROW_KINDS else filter(None, cells)
+            yield from () if kind in ROW_KINDS else iterate_column(cells)
         for ring in chain(self.rings.values(), self._retained.values()):
             yield from ring.values()
         for receipts in self._receipts.values():
@@ -95,7 +110,15 @@ class RecordStore:
         owner, kind = cell[:2]
         if kind not in ROW_KINDS:
             self.changes.append((self.cells[kind][owner], cell))
-        self.cells[kind][owner], self.written_us[kind][owner] = cell, written_us
+        self.load_cell(cell)
+        self.written_us[kind][owner] = written_us
+
+    def load_cell(self, cell: Cell) -> None:
+        """Hold `cell` without reporting a change."""
+        owner, kind = cell[:2]
+        if kind >= PLACE_KINDS.start:
+            self._place_kinds[owner] = tuple(sorted({*self._place_kinds.get(owner, ()), kind}))
+        self.cells[kind][owner] = cell
 
     def store_cell(self, cell: Cell) -> None:
         if cell.kind in ROW_KINDS:
@@ -108,7 +131,7 @@ class RecordStore:
         if self._row_log_size >= MAX_ROW_LOG_SIZE:
             for index in range(1, self._row_log_size):
                 context.store_record(f"{ROW_LOG_KEY_PREFIX}{index}", None)
-            held = filter(None, chain.from_iterable(self.cells[kind] for kind in ROW_KINDS))
+            held = chain.from_iterable(iterate_column(self.cells[kind]) for kind in ROW_KINDS)
             cells, self._row_log_size = [each for each in held if each.owner != context.address], 0
         context.store_record(f"{ROW_LOG_KEY_PREFIX}{self._row_log_size}", cells)
         self._row_log_size += 1
@@ -206,7 +229,7 @@ class RecordStore:
         for fields in chain(stored_cells, *(cells for _, cells in row_log)):
             cell = Cell(*freeze_value(fields))
             if is_newer_cell(cell, self.cells[cell.kind][cell.owner]):
-                self.cells[cell.kind][cell.owner] = cell
+                self.load_cell(cell)
         for _, message in context.load_records(MESSAGE_KEY_PREFIX, Message):
             self.rings.setdefault(message.owner, {})[message.link] = message
         for _, message in context.load_records(RETAINED_KEY_PREFIX, Message):

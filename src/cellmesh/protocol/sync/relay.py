@@ -15,7 +15,6 @@ from cellmesh.protocol.core.records import (
     MEMBER,
     ROW_KINDS,
     SITE,
-    TEXT_KINDS,
     Cell,
     Key,
     Message,
@@ -367,7 +366,7 @@ class Relay:
                 del self._end_repeats_us[end]
             elif now_us >= due_us:
                 self._end_repeats_us[end] += END_REPEAT_INTERVAL_US
-                texts = filter(None, (store.cells[kind][end.owner] for kind in TEXT_KINDS))
+                texts = filter(None, store.list_text_cells(end.owner))
                 recent = [
                     each for each in texts if each.stamp > end.stamp - SHUTDOWN_NOTICE_US // 1000
                 ]

@@ -32,14 +32,13 @@ from cellmesh.protocol.core.records import (
 )
 from cellmesh.protocol.core.rows import TICK_MS
 from cellmesh.protocol.provisioning import ADDRESS_BITS, KEY_SIZE_BYTES, Network, NodeKind
-from cellmesh.protocol.text import compress_text, decompress_text
 from cellmesh.protocol.values import (
     MAX_DISPLAY_NAME_SIZE_BYTES,
     MAX_EMERGENCY_SIZE_BYTES,
-    MAX_MESSAGE_SIZE_BYTES,
     MAX_STATUS_SIZE_BYTES,
     MAX_TEMPERATURE_C,
     MIN_TEMPERATURE_C,
+    PLACE_KINDS,
     MessageId,
     pack_emergency,
     pack_telemetry,
@@ -47,7 +46,10 @@ from cellmesh.protocol.values import (
     unpack_telemetry,
 )
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
+from cellmesh.protocol.wire.place_codec import read_place, write_place
+from cellmesh.protocol.wire.text_codec import read_text, write_text
 
+ROTATED_KIND_COUNT = 10  # Their codes start at `END`, so that it has the shortest.
 COORDINATE_ORDER = 9
 TYPICAL_TEMPERATURE_C = 22
 NODE_KINDS = tuple(kind.value for kind in NodeKind)
@@ -108,18 +110,16 @@ def _read_stamp(reader: BitReader, near_ms: int, unit_ms: int = SECOND_MS) -> in
     return count * unit_ms + reader.read_bits(unit_ms.bit_length() * reader.read_flag())
 
 
-def _write_text(writer: BitWriter, text: str) -> None:
-    writer.write_sized_bytes(compress_text(text))
+def _write_kind(writer: BitWriter, kind: int) -> None:
+    is_rotated = kind < ROTATED_KIND_COUNT
+    writer.write_unsigned((kind - END) % ROTATED_KIND_COUNT if is_rotated else kind, 1)
 
 
-def _read_text(reader: BitReader, max_size_bytes: int = MAX_MESSAGE_SIZE_BYTES) -> str:
-    try:
-        text = decompress_text(reader.read_sized_bytes())
-    except ValueError as error:
-        raise MalformedFrameError(f"invalid text: {error}") from error
-    if len(text.encode()) > max_size_bytes:
-        raise MalformedFrameError(f"text exceeds max_size_bytes={max_size_bytes}")
-    return text
+def _read_kind(reader: BitReader) -> int:
+    code = reader.read_unsigned(1, PLACE_KINDS[-1])
+    if KIND_COUNT <= code < PLACE_KINDS.start:
+        raise MalformedFrameError(f"no cell has kind={code}")
+    return (code + END) % ROTATED_KIND_COUNT if code < ROTATED_KIND_COUNT else code
 
 
 def write_value(writer: BitWriter, kind: int, value: Any) -> None:
@@ -134,9 +134,9 @@ def write_value(writer: BitWriter, kind: int, value: Any) -> None:
         writer.write_bits(value, SESSION_ID_BITS)
     elif kind == EMERGENCY:
         if writer.write_flag(bool(value)):
-            _write_text(writer, unpack_emergency(value) or "")
+            write_text(writer, unpack_emergency(value) or "")
     elif kind != LOSS:
-        _write_text(writer, value)
+        write_text(writer, value)
 
 
 def read_value(reader: BitReader, kind: int) -> Any:
@@ -151,16 +151,16 @@ def read_value(reader: BitReader, kind: int) -> Any:
     if kind in (FORK, LOSS):
         return reader.read_bits(SESSION_ID_BITS) if kind == FORK else None
     if kind == EMERGENCY:
-        text = _read_text(reader, MAX_EMERGENCY_SIZE_BYTES) if reader.read_flag() else None
+        text = read_text(reader, MAX_EMERGENCY_SIZE_BYTES) if reader.read_flag() else None
         return pack_emergency(text)
-    return _read_text(
+    return read_text(
         reader, MAX_DISPLAY_NAME_SIZE_BYTES if kind == IDENTITY else MAX_STATUS_SIZE_BYTES
     )
 
 
 def _write_member(writer: BitWriter, network: Network, value: Any) -> None:
     name, kind, channels, public_key = value
-    _write_text(writer, name)
+    write_text(writer, name)
     writer.write_unsigned(NODE_KINDS.index(kind))
     writer.write_bytes(public_key)
     roster_channels = list_roster_channels(network)
@@ -169,16 +169,16 @@ def _write_member(writer: BitWriter, network: Network, value: Any) -> None:
         if writer.write_flag(channel in roster_channels):
             writer.write_unsigned(roster_channels.index(channel), 2)
         else:
-            _write_text(writer, channel)
+            write_text(writer, channel)
 
 
 def _read_member(reader: BitReader, network: Network) -> tuple[Any, ...]:
-    name, kind = _read_text(reader), NODE_KINDS[reader.read_unsigned(0, len(NODE_KINDS) - 1)]
+    name, kind = read_text(reader), NODE_KINDS[reader.read_unsigned(0, len(NODE_KINDS) - 1)]
     public_key, roster_channels = reader.read_bytes(KEY_SIZE_BYTES), list_roster_channels(network)
     channels = tuple(
         roster_channels[reader.read_unsigned(2, len(roster_channels) - 1)]
         if reader.read_flag()
-        else _read_text(reader)
+        else read_text(reader)
         for _ in range(reader.read_unsigned(2))
     )
     return name, kind, channels, public_key
@@ -186,10 +186,12 @@ def _read_member(reader: BitReader, network: Network) -> tuple[Any, ...]:
 
 def _write_cell(writer: BitWriter, network: Network, cell: Cell, context: RecordContext) -> None:
     _write_implied(writer, cell.owner, context.sender, ADDRESS_BITS)
-    writer.write_unsigned((cell.kind - END) % KIND_COUNT, 1)
+    _write_kind(writer, cell.kind)
     _write_stamp(writer, cell.stamp, context.time_ms)
     if cell.kind == MEMBER:
         _write_member(writer, network, cell.value)
+    elif cell.kind in PLACE_KINDS:
+        write_place(writer, network, cell.value)
     elif cell.kind == END:
         for kind, fields in zip(ROW_KINDS, cell.value, strict=False):
             if writer.write_flag(fields is not None):
@@ -202,10 +204,12 @@ def _write_cell(writer: BitWriter, network: Network, cell: Cell, context: Record
 
 def _read_cell(reader: BitReader, network: Network, context: RecordContext) -> Cell:
     owner = _read_implied(reader, context.sender, ADDRESS_BITS)
-    kind = (reader.read_unsigned(1, KIND_COUNT - 1) + END) % KIND_COUNT
+    kind = _read_kind(reader)
     stamp = _read_stamp(reader, context.time_ms)
     if kind == MEMBER:
         return Cell(owner, kind, stamp, _read_member(reader, network))
+    if kind in PLACE_KINDS:
+        return Cell(owner, kind, stamp, read_place(reader, network))
     if kind != END:
         return Cell(owner, kind, stamp, read_value(reader, kind))
     cells = [
