@@ -11,6 +11,7 @@ from cellmesh.gateways.meshtastic import waiting_clients
 from cellmesh.gateways.meshtastic.backlog import Backlog
 from cellmesh.gateways.meshtastic.connection import ClientConnection
 from cellmesh.gateways.meshtastic.session import Session
+from cellmesh.gateways.place_log import PlaceLog
 from tests.support.meshtastic_client import BEN
 
 
@@ -25,7 +26,9 @@ def test_short_commands_do_not_accumulate_packets(stub_node, tmp_path, monkeypat
         now_s += 0.6 * waiting_clients.RECONNECTION_TIMEOUT_S
         gateway_socket, client_socket = socket.socketpair()
         with gateway_socket, client_socket:
-            session = Session(locator, Backlog(locator), clients, ClientConnection(gateway_socket))
+            place_log = PlaceLog(locator.get_state_path("places", "json"))
+            connection = ClientConnection(gateway_socket)
+            session = Session(locator, Backlog(locator), clients, place_log, connection)
             message = mesh_pb2.ToRadio(packet={"to": BEN, "id": packet_id, "decoded": decoded})
             session.handle_payload(message.SerializeToString())
             if is_subscribed:

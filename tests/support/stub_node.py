@@ -20,6 +20,7 @@ from cellmesh.client.model import (
     InboxMessage,
     NodeInfo,
     NodeView,
+    Place,
     Position,
     SentMessage,
     Telemetry,
@@ -223,3 +224,9 @@ class StubNode:
             case requests.Subscribe() | requests.ReleaseCell():
                 return None
         raise AssertionError(f"unexpected request={request}")
+
+
+def create_place_cell(sequence, name, *points, place_id=7, category="hazard", note="", age_s=30):
+    """Without points, the cell is a deleted place."""
+    place = Place(place_id, name, category, note, tuple(Position(*each) for each in points))
+    return Cell(place if points else None, Version(1, 7, sequence), age_s)

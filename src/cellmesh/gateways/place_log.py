@@ -29,6 +29,12 @@ class LoggedPlace(Struct, frozen=True):
     def key(self) -> tuple[int, int]:
         return self.owner_address, self.place.place_id
 
+    @property
+    def change_key(self) -> str:
+        """It differs for each change and deletion of each place."""
+        fields = (*self.key, *get_version_order(self.version), int(self.is_deleted))
+        return "/".join(map(str, ("place", *fields)))
+
 
 class _LoggedCell(Struct, frozen=True):
     version: Version

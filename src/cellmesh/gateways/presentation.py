@@ -3,6 +3,7 @@
 import math
 import re
 import time
+from statistics import fmean
 
 from cellmesh.client.model import (
     Cell,
@@ -11,6 +12,7 @@ from cellmesh.client.model import (
     InboxItem,
     InboxMessage,
     NodeView,
+    Place,
     Position,
 )
 
@@ -29,6 +31,14 @@ def truncate_text(text: str, max_size_bytes: int) -> str:
 
 def format_position(position: Position) -> str:
     return f"{position.latitude:.5f}, {position.longitude:.5f}"
+
+
+def compute_centre(place: Place) -> Position:
+    """Return the mean of its points."""
+    return Position(
+        fmean(each.latitude for each in place.points),
+        fmean(each.longitude for each in place.points),
+    )
 
 
 def describe_unverified_values(status: str | None, position: Position | None) -> str:

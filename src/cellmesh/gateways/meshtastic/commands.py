@@ -1,6 +1,7 @@
 """Validates a client's packet and performs it as a write on the node."""
 
 import contextlib
+import time
 from collections.abc import Iterator
 from typing import Any
 
@@ -17,10 +18,13 @@ from cellmesh.gateways.meshtastic.schema import (
     decode_message,
 )
 from cellmesh.gateways.meshtastic.translation import format_node_id, get_node_number
+from cellmesh.gateways.meshtastic.waypoints import ICONS, NEVER_EXPIRY_TIME
 from cellmesh.protocol.values import MAX_MESSAGE_SIZE_BYTES, UNITS_PER_DEGREE
 
 # The official CLI sends `--setlat 38` as 38 units of 1e-7 degrees. This range is 2 m wide.
 MAX_AMBIGUOUS_COORDINATE_UNITS = 180
+ALERT_LIMIT_WARNING = "The node refused the alert as an urgent message; it was sent as a text"
+EXPIRY_WARNING = "The waypoint will not expire; it stays on the mesh until you delete it"
 
 Write = SentMessage | CellWrite
 
@@ -46,9 +50,44 @@ def execute_packet(node: NodeClient, packet: Any) -> Write | None:
     port_number = packet.decoded.portnum
     if port_number in TEXT_PORT_NUMBERS:
         return _send_text(node, packet)
+    if port_number == PortNumber.WAYPOINT_APP:
+        return _write_waypoint(node, packet)
     if port_number == PortNumber.ADMIN_APP:
         return _execute_admin_message(node, packet)
     raise PacketRefusedError(RoutingError.BAD_REQUEST, f"portnum={port_number} is not supported")
+
+
+def describe_deviation(packet: Any, write: Write | None) -> str | None:
+    """Return a warning if `write` does less than the `MeshPacket` requested."""
+    port_number = packet.decoded.portnum
+    if port_number == PortNumber.ALERT_APP and isinstance(write, SentMessage) and not write.urgent:
+        return ALERT_LIMIT_WARNING
+    if port_number == PortNumber.WAYPOINT_APP and isinstance(write, CellWrite) and write.value:
+        expiry_time = decode_message("Waypoint", packet.decoded.payload).expire
+        return EXPIRY_WARNING if 0 < expiry_time < NEVER_EXPIRY_TIME else None
+    return None
+
+
+def _write_waypoint(node: NodeClient, packet: Any) -> CellWrite:
+    """The library deletes a waypoint by omitting its position, and the apps by expiring it."""
+    waypoint = decode_message("Waypoint", packet.decoded.payload)
+    is_bare = not (waypoint.latitude_i or waypoint.longitude_i or waypoint.name)
+    if is_bare or 0 < waypoint.expire <= time.time():
+        return node.delete_place(place_id=waypoint.id)
+    if packet.to != BROADCAST_NODE_NUMBER:
+        raise PacketRefusedError(
+            RoutingError.BAD_REQUEST, "every member sees a waypoint, so send it as a broadcast"
+        )
+    for each in node.list_places():
+        if each.place.place_id == waypoint.id and len(each.place.points) > 1:
+            raise PacketRefusedError(
+                RoutingError.BAD_REQUEST,
+                f"{each.place.name!r} is a polygon, which a waypoint can delete but not change",
+            )
+    position = (waypoint.latitude_i / UNITS_PER_DEGREE, waypoint.longitude_i / UNITS_PER_DEGREE)
+    category = next((name for name, icon in ICONS.items() if icon == waypoint.icon), None)
+    name = waypoint.name if waypoint.name.strip() else "Waypoint"
+    return node.set_place(name, [position], category, waypoint.description, waypoint.id or None)
 
 
 def _send_text(node: NodeClient, packet: Any) -> SentMessage:

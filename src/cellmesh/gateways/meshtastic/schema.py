@@ -79,6 +79,16 @@ MESSAGE_FIELDS: dict[str, dict[str, tuple[int, str]]] = {
         "longitude_i": (2, "sfixed32"),
         "time": (4, "fixed32"),
     },
+    "Waypoint": {
+        "id": (1, "uint32"),
+        "latitude_i": (2, "sfixed32"),
+        "longitude_i": (3, "sfixed32"),
+        "expire": (4, "uint32"),
+        "locked_to": (5, "uint32"),
+        "name": (6, "string"),
+        "description": (7, "string"),
+        "icon": (8, "fixed32"),
+    },
     "Telemetry": {
         "time": (1, "fixed32"),
         "device_metrics": (2, "DeviceMetrics"),
@@ -119,6 +129,7 @@ class PortNumber(IntEnum):
     NODEINFO_APP = 4
     ROUTING_APP = 5
     ADMIN_APP = 6
+    WAYPOINT_APP = 8
     ALERT_APP = 11
     TELEMETRY_APP = 67
 

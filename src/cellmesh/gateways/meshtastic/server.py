@@ -14,6 +14,7 @@ from cellmesh.gateways.meshtastic.connection import ClientConnection
 from cellmesh.gateways.meshtastic.framing import FramingError, read_payloads
 from cellmesh.gateways.meshtastic.session import Session
 from cellmesh.gateways.meshtastic.waiting_clients import WaitingClients
+from cellmesh.gateways.place_log import PlaceLog
 
 # The Meshtastic protocol cannot carry a token, so no other address is offered.
 LISTEN_ADDRESS = "127.0.0.1"
@@ -32,6 +33,7 @@ class MeshtasticServer(socketserver.ThreadingTCPServer):
         self.locator = locator
         self.backlog = Backlog(locator)
         self.waiting_clients = WaitingClients(locator.get_state_path("meshtastic-waiting", "json"))
+        self.place_log = PlaceLog(locator.get_state_path("meshtastic-places", "json"))
         self.client_semaphore = threading.Semaphore(MAX_CLIENT_COUNT)
         try:
             super().__init__((LISTEN_ADDRESS, port), ConnectionHandler)
@@ -52,7 +54,9 @@ class ConnectionHandler(socketserver.StreamRequestHandler):
             return
         server, connection = self.server, ClientConnection(self.connection)
         try:
-            session = Session(server.locator, server.backlog, server.waiting_clients, connection)
+            session = Session(
+                server.locator, server.backlog, server.waiting_clients, server.place_log, connection
+            )
             self._run_session(session, io.BufferedReader(connection))
         except (InputError, FramingError) as error:
             logger.warning("Closed a connection: %s", error)

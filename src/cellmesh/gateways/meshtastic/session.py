@@ -28,6 +28,7 @@ from cellmesh.gateways.meshtastic.commands import (
     PacketRefusedError,
     Write,
     convert_errors_to_refusals,
+    describe_deviation,
     execute_packet,
 )
 from cellmesh.gateways.meshtastic.connection import ClientConnection
@@ -37,7 +38,6 @@ from cellmesh.gateways.meshtastic.read_tracker import ReadTracker
 from cellmesh.gateways.meshtastic.schema import (
     BROADCAST_NODE_NUMBER,
     TEXT_PORT_NUMBERS,
-    PortNumber,
     RoutingError,
     decode_message,
 )
@@ -52,12 +52,13 @@ from cellmesh.gateways.meshtastic.waiting_clients import (
     WaitingClients,
     WaitState,
 )
+from cellmesh.gateways.meshtastic.waypoints import WaypointReporter
+from cellmesh.gateways.place_log import PlaceLog
 from cellmesh.gateways.presentation import get_emergency_cell, get_emergency_key
 
 # From the handshake to the first forwarded packet. `meshtastic --info` aborts if its receiving
 # thread handles a text while it prints the node list.
 FORWARDING_DELAY_S = 2.0
-ALERT_LIMIT_WARNING = "The node refused the alert as an urgent message; it was sent as a text"
 
 logger = logging.getLogger(__name__)
 
@@ -70,9 +71,10 @@ class Session(NodeFollower):
         locator: NodeLocator,
         backlog: Backlog,
         waiting_clients: WaitingClients,
+        place_log: PlaceLog,
         connection: ClientConnection,
     ) -> None:
-        super().__init__(locator, ("nodes", "inbox", "writes"), FORWARDING_DELAY_S)
+        super().__init__(locator, ("nodes", "inbox", "writes", "place_writes"), FORWARDING_DELAY_S)
         self._backlog = backlog
         self._initial_read_state = ReadState()
         self._max_earlier_cursor = 0
@@ -88,6 +90,8 @@ class Session(NodeFollower):
         self._pending_config_id: int | None = None  # Of a handshake that waits for the node.
         self._reported_views: dict[int, NodeView] = {}
         self._notice_filter = NoticeFilter()
+        self._place_log = place_log
+        self._waypoint_reporter = WaypointReporter(place_log)
         self._emergency_versions: dict[int, tuple[int, int]] = {}  # The last reported, by address.
         inherited_state = waiting_clients.get_inherited_state()
         # Mostly those of commands that have exited. They keep their first deadline.
@@ -132,6 +136,7 @@ class Session(NodeFollower):
             for view in views:
                 self._report_emergency(node, view)
                 self._report_unverified_cells(node, view)
+            self._report_places(views)
             self._send_acknowledgements(node)
             for message in node.list_sent_messages():
                 self._report_expiry(node, message)
@@ -148,6 +153,7 @@ class Session(NodeFollower):
         with self._lock:
             if isinstance(change, NodeView):
                 self._report_emergency(node, change)  # It may have been cleared since.
+                self._report_places([change])
                 # `change` can be older than the last handshake, and clients accept any position.
                 view = self._read_view(node, change.name)
                 if view.state != "gone" or change.state == "gone":  # After the final view.
@@ -272,10 +278,9 @@ class Session(NodeFollower):
                 self._translator.encode_refusal(packet.id, error.routing_error, str(error))
             )
             return
-        is_alert = packet.decoded.portnum == PortNumber.ALERT_APP
-        if is_alert and isinstance(write, SentMessage) and not write.urgent:
-            logger.warning(ALERT_LIMIT_WARNING)
-            self._connection.send_payloads([encode_notification(packet.id, ALERT_LIMIT_WARNING)])
+        if warning := describe_deviation(packet, write):
+            logger.warning(warning)
+            self._connection.send_payloads([encode_notification(packet.id, warning)])
         if responses is not None:
             self._connection.send_payloads(responses)
         elif write is None:  # It took effect without a write that another node must hold.
@@ -296,6 +301,13 @@ class Session(NodeFollower):
         if previous is None or _get_revision(previous) != _get_revision(view):
             self._connection.send_payloads(self._translator.encode_node_update(previous, view))
             self._reported_views[view.address] = view
+
+    def _report_places(self, views: list[NodeView]) -> None:
+        for view in views:
+            self._place_log.record_view(view)
+        if payloads := self._waypoint_reporter.encode_changes():
+            self._place_log.flush()  # First, or a restart could miss the deletion of a sent one.
+            self._connection.send_payloads(payloads)
 
     def _report_expiry(self, node: NodeClient, message: SentMessage) -> None:
         if not message.is_expired or message.message_id in self._expired_message_ids:

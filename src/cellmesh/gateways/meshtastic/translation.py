@@ -145,7 +145,7 @@ class Translator:
         if view.last_heard_s is None:  # Only a packet, with an `rx_time` of 0, erases the value.
             user = encode_message("User", **self.get_user_fields(view))
             header = (get_node_number(view.address), BROADCAST_NODE_NUMBER, PortNumber.NODEINFO_APP)
-            payloads.append(_encode_packet(*header, user, timestamp=sent_at or 0))
+            payloads.append(encode_packet(*header, user, timestamp=sent_at or 0))
         return payloads
 
     def encode_node_update(self, previous: NodeView | None, view: NodeView) -> list[bytes]:
@@ -174,7 +174,7 @@ class Translator:
                 )
         sender = get_node_number(view.address)
         return [
-            *(_encode_packet(sender, BROADCAST_NODE_NUMBER, *payload) for payload in payloads),
+            *(encode_packet(sender, BROADCAST_NODE_NUMBER, *payload) for payload in payloads),
             self.encode_node_info(view),  # Position packets do not refresh `last_heard`.
         ]
 
@@ -232,7 +232,7 @@ class Translator:
                 f"{message.confirmation.confirmed_count} of {message.confirmation.recipient_count}"
             )
             text = f"{NOTICE_PREFIX} Expired, confirmed by only {counts}: {message.text}"
-        return _encode_packet(
+        return encode_packet(
             get_node_number(recipient_address),
             self.node_number,
             PortNumber.TEXT_MESSAGE_APP,
@@ -249,7 +249,7 @@ class Translator:
             cells.position.value if cells.position else None,
         )
         text = f"{NOTICE_PREFIX} {view.name} is silent. Unverified, and possibly outdated: "
-        return _encode_packet(
+        return encode_packet(
             get_node_number(view.address),
             self.node_number,
             PortNumber.TEXT_MESSAGE_APP,
@@ -266,7 +266,7 @@ class Translator:
         return [encode_notification(packet_id, reason), routing]
 
     def encode_response(self, packet_id: int, port_number: PortNumber, payload: bytes) -> bytes:
-        return _encode_packet(
+        return encode_packet(
             self.node_number, self.node_number, port_number, payload, request_id=packet_id
         )
 
@@ -283,7 +283,7 @@ class Translator:
 
     def _encode_routing(self, packet_id: int, sender: int, error: RoutingError) -> bytes:
         payload = encode_message("Routing", error_reason=error)
-        return _encode_packet(
+        return encode_packet(
             sender, self.node_number, PortNumber.ROUTING_APP, payload, request_id=packet_id
         )
 
@@ -349,7 +349,7 @@ def _encode_text_packets(
     if is_urgent:
         packet_ids[PortNumber.ALERT_APP] = zlib.crc32(b"alert", packet_id)
     return [
-        _encode_packet(
+        encode_packet(
             *node_numbers,
             port_number,
             payload,
@@ -361,7 +361,7 @@ def _encode_text_packets(
     ]
 
 
-def _encode_packet(
+def encode_packet(
     sender: int,
     recipient: int,
     port_number: PortNumber,

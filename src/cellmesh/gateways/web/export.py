@@ -1,16 +1,18 @@
-"""The last known positions as GeoJSON (RFC 7946) and as GPX 1.1 waypoints."""
+"""The last known positions and the places, as GeoJSON (RFC 7946) and GPX 1.1."""
 
 from collections.abc import Mapping, Sequence
 from xml.etree import ElementTree
 
 import msgspec
 
+from cellmesh.gateways.place_log import LoggedPlace
 from cellmesh.gateways.presentation import (
     describe_unverified_values,
     format_timestamp,
     replace_control_characters,
 )
 from cellmesh.gateways.web.mirror import RadioSnapshot
+from cellmesh.gateways.web.place_export import add_gpx_element, create_feature
 from cellmesh.gateways.web.radio_record import Sighting
 
 GPX_NAMESPACE = "http://www.topografix.com/GPX/1/1"
@@ -40,7 +42,11 @@ def list_exported_sightings(
     return [msgspec.structs.replace(each, state=get_state(each)) for each in snapshot.radios]
 
 
-def encode_geojson(sightings: Sequence[Sighting], emergencies: Mapping[str, str]) -> bytes:
+def encode_geojson(
+    sightings: Sequence[Sighting],
+    emergencies: Mapping[str, str],
+    places: Sequence[LoggedPlace] = (),
+) -> bytes:
     """A radio without a known position is a feature with a null geometry."""
     features = [
         {
@@ -71,10 +77,23 @@ def encode_geojson(sightings: Sequence[Sighting], emergencies: Mapping[str, str]
         }
         for sighting in sightings
     ]
+    features += (
+        create_feature(
+            each.place,
+            each.owner,
+            written_time=format_timestamp(each.written_at),
+            is_last_known=each.is_last_known,
+        )
+        for each in places
+    )
     return msgspec.json.encode({"type": "FeatureCollection", "features": features})
 
 
-def encode_gpx(sightings: Sequence[Sighting], emergencies: Mapping[str, str]) -> bytes:
+def encode_gpx(
+    sightings: Sequence[Sighting],
+    emergencies: Mapping[str, str],
+    places: Sequence[LoggedPlace] = (),
+) -> bytes:
     """A waypoint needs a position, so the file's description lists the radios without one."""
     root = ElementTree.Element("gpx", xmlns=GPX_NAMESPACE, version="1.1", creator="cellmesh")
     if omitted := [
@@ -111,6 +130,8 @@ def encode_gpx(sightings: Sequence[Sighting], emergencies: Mapping[str, str]) ->
         ):
             if text:
                 ElementTree.SubElement(waypoint, tag).text = replace_control_characters(text)
+    for entry in sorted(places, key=lambda each: len(each.place.points) > 1):
+        add_gpx_element(root, entry)
     ElementTree.indent(root)
     document: bytes = ElementTree.tostring(root, encoding="utf-8", xml_declaration=True)
     return document

@@ -3,6 +3,7 @@
 import secrets
 import threading
 import time
+from collections.abc import Callable
 from functools import partial
 from typing import Literal
 
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 from cellmesh.client import NodeClient
 from cellmesh.client.model import (
     MAX_SENT_MESSAGE_COUNT,
+    CellWrite,
     Change,
     InboxGap,
     InboxItem,
@@ -22,6 +24,7 @@ from cellmesh.client.model import (
 )
 from cellmesh.gateways.follower import NodeFollower, NodeLocator
 from cellmesh.gateways.meshtastic.state_file import read_state_file, write_state_file
+from cellmesh.gateways.place_log import PlaceLog
 from cellmesh.gateways.presentation import convert_age_to_timestamp, get_inbox_key
 from cellmesh.gateways.web.health import Health, HealthMonitor
 from cellmesh.gateways.web.incident.log import IncidentLog
@@ -80,12 +83,14 @@ class NodeMirror(NodeFollower):
         self.first_attempt_event = threading.Event()
         self._sighting_log = sighting_log
         self.incident_log = IncidentLog(open_incident_store(locator), len(locator.node_names))
+        self.place_log = PlaceLog(locator.get_state_path("page-places", "json"))
+        self.pending_place_count = 0
         self._health = Health()
         self._health_monitor: HealthMonitor  # Of the present connection.
         self._connection_error: str | None = f"connecting to node {locator.node_name!r}"
         self._initial_cursor = 0  # The newest when the connection started.
         self._boot_monotonic_s = time.monotonic()
-        self._mirror_id = secrets.token_hex(8)
+        self.mirror_id = secrets.token_hex(8)
         # No entry moves, so readers need no lock. None stands for an outdated confirmation.
         self._entries: list[MessageEntry | None] = []
         self._confirmation_indexes: dict[str, int] = {}  # Into `_entries`, by key.
@@ -123,7 +128,7 @@ class NodeMirror(NodeFollower):
         self, mirror_id: str, start_index: int, max_entry_count: int
     ) -> MessagePage:
         """Return the entries from `start_index`, or from the first if `mirror_id` is another's."""
-        if mirror_id != self._mirror_id:
+        if mirror_id != self.mirror_id:
             start_index = 0
         is_complete = (
             self._connection_error is None and self.inbox_position.cursor >= self._initial_cursor
@@ -135,7 +140,7 @@ class NodeMirror(NodeFollower):
             end_index += 1
         has_more = end_index < entry_count
         return MessagePage(
-            self._mirror_id,
+            self.mirror_id,
             end_index,
             is_complete and not has_more,
             self.inbox_position.inbox_id,
@@ -165,10 +170,12 @@ class NodeMirror(NodeFollower):
         self._sighting_log.record_streamed_view(view)  # The node may die before the next poll.
         sighting = self._sighting_log.sightings.get(view.address)
         self.incident_log.record_view(view, sighting or Sighting(view.address, view.name), None)
+        self._record_places(view, None)
 
     def handle_idle_stream(self) -> None:
         self._sighting_log.store_changes()
         self.incident_log.store.flush()
+        self.place_log.flush()
 
     def handle_disconnection(self, error: Exception) -> None:
         self.handle_idle_stream()
@@ -185,6 +192,8 @@ class NodeMirror(NodeFollower):
             if not (entry.confirmation and previous and previous.state == entry.state):
                 self._store_entries(self._entries_by_key | {entry.key: entry})  # Before it shows.
             self._add_entry(entry)
+        elif isinstance(change, NodeView) and change.address == self.locator.address:
+            self._count_pending_places(node, change)
         elif isinstance(change, NodeView) and change.state == "gone":
             sighting = self._sighting_log.sightings.get(change.address)
             if sighting and sighting.state == "alive":  # The node may die before the next poll.
@@ -211,7 +220,21 @@ class NodeMirror(NodeFollower):
         convert_age = partial(convert_age_to_timestamp, speed=speed, request_time_s=request_time_s)
         for view in views:
             self.incident_log.record_view(view, sightings[view.address], convert_age)
+            self._record_places(view, convert_age)
+            if view.address == self.locator.address:
+                self._count_pending_places(node, view)
         self.incident_log.store.flush()
+        self.place_log.flush()
+
+    def _record_places(self, view: NodeView, convert_age: Callable[[float], float] | None) -> None:
+        for change in self.place_log.record_view(view, convert_age):
+            self.incident_log.record_place(change)
+
+    def _count_pending_places(self, node: NodeClient, own_view: NodeView) -> None:
+        writes = (
+            CellWrite(name, None, c.version, "pending") for name, c in own_view.places.items()
+        )
+        self.pending_place_count = sum(node.get_cell_state(each) == "pending" for each in writes)
 
     def _measure_health(self, info: NodeInfo) -> None:
         self._health = self._health_monitor.measure_health(

@@ -36,6 +36,7 @@ from cellmesh.gateways.web.http import (
 from cellmesh.gateways.web.incident.routes import routes as incident_routes
 from cellmesh.gateways.web.metrics import CONTENT_TYPE, SnapshotCollector
 from cellmesh.gateways.web.mirror import NodeMirror
+from cellmesh.gateways.web.places import routes as place_routes
 
 STATIC_DIRECTORY = Path(__file__).parent / "static"
 MAX_REQUEST_SIZE_BYTES = 16 * 1024
@@ -104,6 +105,7 @@ def create_application(mirror: NodeMirror, policy: AccessPolicy) -> web.Applicat
             web.get("/export.{extension:geojson|gpx}", export_positions),
             web.get("/metrics", get_metrics),
             *incident_routes,
+            *place_routes,
             web.static("/static", STATIC_DIRECTORY),
         ]
     )
@@ -182,7 +184,9 @@ async def export_positions(request: web.Request) -> web.Response:
     mirror, threshold_s = request.app[MIRROR_KEY], get_integer(request, "overdue_threshold_s", 0)
     sightings = list_exported_sightings(mirror.get_radio_snapshot(), threshold_s)
     return web.Response(
-        body=encode_sightings(sightings, mirror.incident_log.get_emergencies()),
+        body=encode_sightings(
+            sightings, mirror.incident_log.get_emergencies(), mirror.place_log.list_places()
+        ),
         content_type=content_type,
         headers=create_download_headers("radios", extension),
     )

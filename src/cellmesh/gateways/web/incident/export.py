@@ -15,7 +15,8 @@ from cellmesh.client.model import Position
 from cellmesh.errors import InputError
 from cellmesh.gateways.presentation import format_timestamp, replace_control_characters
 from cellmesh.gateways.web.export import GPX_NAMESPACE
-from cellmesh.gateways.web.incident.store import Fix, IncidentStore
+from cellmesh.gateways.web.incident.store import Fix, IncidentStore, list_place_periods
+from cellmesh.gateways.web.place_export import create_feature
 from cellmesh.scenario.table import escape_formula
 from cellmesh.storage.files import PRIVATE_DIRECTORY_MODE
 
@@ -104,12 +105,30 @@ def encode_tracks_geojson(log: LogRange) -> Iterator[bytes]:
     yield b"]}\n"
 
 
+def encode_places_geojson(log: LogRange) -> Iterator[bytes]:
+    """Each version of a place that was shown at some time of the range is a feature."""
+    features = [
+        create_feature(
+            event.place,
+            event.name,
+            seen_time=format_timestamp(event.seen_at),
+            end_time=format_timestamp(end_time),
+        )
+        for event, end_time in list_place_periods(log.store.read_events())
+        if event.place
+        and event.seen_at <= log.end_time
+        and (end_time or math.inf) >= log.start_time
+    ]
+    yield msgspec.json.encode({"type": "FeatureCollection", "features": features}) + b"\n"
+
+
 # File name -> content type and encoder.
 LOG_EXPORTS: dict[str, tuple[str, Callable[[LogRange], Iterator[bytes]]]] = {
     "messages.csv": ("text/csv", encode_messages_csv),
     "events.csv": ("text/csv", encode_events_csv),
     "tracks.gpx": ("application/gpx+xml", encode_tracks_gpx),
     "tracks.geojson": ("application/geo+json", encode_tracks_geojson),
+    "places.geojson": ("application/geo+json", encode_places_geojson),
 }
 
 

@@ -13,7 +13,8 @@ from msgspec.structs import replace
 
 from cellmesh.client.model import Cell, Emergency, InboxMessage, LateCells, NodeView, Version
 from cellmesh.errors import InputError
-from cellmesh.gateways.presentation import get_emergency_cell, get_emergency_key
+from cellmesh.gateways.place_log import LoggedPlace
+from cellmesh.gateways.presentation import compute_centre, get_emergency_cell, get_emergency_key
 from cellmesh.gateways.web.incident.store import Event, EventKind, Fix, IncidentStore
 from cellmesh.gateways.web.radio_record import Sighting
 
@@ -104,6 +105,14 @@ class IncidentLog:
                 self._put_event(
                     Event(message.message_id, "urgent_message", *fields, message.position)
                 )
+
+    def record_place(self, change: LoggedPlace) -> None:
+        kind: EventKind = "place_deleted" if change.is_deleted else "place"
+        key, place = change.change_key, change.place
+        fields = (change.owner, time.time(), place.name, change.written_at, compute_centre(place))
+        with self._lock:
+            if key not in self._events:
+                self._put_event(Event(key, kind, *fields, _get_order(change.version), place=place))
 
     def record_view(
         self, view: NodeView, sighting: Sighting, convert_age: Callable[[float], float] | None

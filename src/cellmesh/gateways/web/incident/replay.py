@@ -4,12 +4,21 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
+from cellmesh.client.model import Place
 from cellmesh.gateways.web.incident.log import IncidentLog
-from cellmesh.gateways.web.incident.store import Event
+from cellmesh.gateways.web.incident.store import Event, list_place_periods
 from cellmesh.gateways.web.message_entry import MessageEntry
 from cellmesh.gateways.web.radio_record import Sighting
 
 MAX_ENTRY_COUNT = 50
+
+
+class ReplayedPlace(Struct):
+    owner: str
+    owner_address: int
+    place: Place
+    written_at: float | None
+    is_last_known: bool
 
 
 class Replay(Struct):
@@ -19,6 +28,7 @@ class Replay(Struct):
     alarms: list[Event]
     events: list[Event]  # The last ones, oldest first.
     messages: list[MessageEntry]
+    places: list[ReplayedPlace]
 
 
 def read_replay(log: IncidentLog, present_radios: Sequence[Sighting], timestamp: float) -> Replay:
@@ -50,6 +60,13 @@ def read_replay(log: IncidentLog, present_radios: Sequence[Sighting], timestamp:
         [event for event in events if _is_alarm_open(event, timestamp)],
         events[-MAX_ENTRY_COUNT:],
         log.store.read_messages(timestamp, MAX_ENTRY_COUNT),
+        [
+            ReplayedPlace(
+                owner.name, owner.address, each.place, each.written_at, owner.state == "gone"
+            )
+            for each, end_time in list_place_periods(events)
+            if each.place and end_time is None and (owner := radios.get(each.name))
+        ],
     )
 
 

@@ -5,14 +5,14 @@ import logging
 import sqlite3
 import threading
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Literal, NamedTuple
 
 import msgspec
 from msgspec import Struct
 
-from cellmesh.client.model import Position
+from cellmesh.client.model import Place, Position
 from cellmesh.errors import InputError
 from cellmesh.gateways.follower import NodeLocator
 from cellmesh.gateways.web.database import open_database
@@ -28,7 +28,15 @@ TABLE_DEFINITIONS = (
 MAX_UNSTORED_FIX_COUNT = 100_000  # While the file cannot be written. The oldest are dropped.
 
 EventKind = Literal[
-    "urgent_message", "emergency", "emergency_cleared", "status", "gone", "shut_down", "returned"
+    "urgent_message",
+    "emergency",
+    "emergency_cleared",
+    "status",
+    "gone",
+    "shut_down",
+    "returned",
+    "place",
+    "place_deleted",
 ]
 
 logger = logging.getLogger(__name__)
@@ -48,12 +56,29 @@ class Event(Struct, frozen=True):
     acknowledged_at: float | None = None
     dismissed_at: float | None = None
     ended_at: float | None = None  # When a later version of the emergency cell was seen.
+    place: Place | None = None
 
     def is_active_emergency(self) -> bool:
         return self.kind == "emergency" and self.ended_at is None and self.dismissed_at is None
 
     def is_unacknowledged(self) -> bool:
         return self.kind in ("urgent_message", "emergency") and self.acknowledged_at is None
+
+
+def list_place_periods(events: Iterable[Event]) -> list[tuple[Event, float | None]]:
+    """Return each event that publishes a place, with the time of its next change or deletion."""
+    periods: list[tuple[Event, float | None]] = []
+    open_indexes: dict[tuple[str, int], int] = {}  # Into `periods`, by owner and `place_id`.
+    for event in events:
+        if event.place is None:
+            continue
+        key = (event.name, event.place.place_id)
+        if (index := open_indexes.pop(key, None)) is not None:
+            periods[index] = (periods[index][0], event.seen_at)
+        if event.kind == "place":
+            open_indexes[key] = len(periods)
+            periods.append((event, None))
+    return periods
 
 
 class Fix(NamedTuple):

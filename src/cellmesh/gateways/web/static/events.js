@@ -11,6 +11,8 @@ export const EVENT_KINDS = {
   gone: { label: "Gone silent", severity: "danger" },
   shut_down: { label: "Shut down", severity: "" },
   returned: { label: "Back in contact", severity: "success" },
+  place: { label: "Place", severity: "" },
+  place_deleted: { label: "Place deleted", severity: "" },
   message: { label: "Message", severity: "" },
 };
 

@@ -7,6 +7,8 @@ import { formatDuration } from "./format.js";
 import { renderHealth } from "./health.js";
 import { RadioMap } from "./map.js";
 import { MessagePanel } from "./message-panel.js";
+import { PlaceCard } from "./place-card.js";
+import { derivePlaces } from "./places.js";
 import {
   findTabWithMatches,
   renderDetails,
@@ -19,26 +21,43 @@ import { StoredValue } from "./stored-value.js";
 
 const RADIO_POLL_INTERVAL_MS = 2000;
 const MESSAGE_POLL_INTERVAL_MS = 400;
+const PLACE_POLL_INTERVAL_MS = 500;
 const ALARM_POLL_INTERVAL_MS = 400;
 
-const state = { tabName: "rollCall", query: "", selectedName: null };
+const state = { tabName: "rollCall", query: "", selectedName: null, selectedPlaceKey: null };
 let snapshot = { node_id: "", node_name: "", silence_s: null, speed: 1, radios: [] };
 let clockOffsetS = 0; // The gateway's clock minus the browser's.
 let radios = [];
 let mapRadios = []; // `radios`, or those of the replay.
+let placeRevision = "";
+let places = [];
+let mapPlaces = []; // `places`, or those of the replay.
 let messagePanel = null; // Created from the first snapshot, which identifies the node.
 
 const thresholdMenu = getElement("overdue-threshold");
 const overdueThreshold = new StoredValue("cellmesh/1/overdue-threshold", thresholdMenu.value);
-const radioMap = new RadioMap((selectedName) => updateState({ selectedName }));
+const radioMap = new RadioMap(({ radio, place, position }) => {
+  if (placeCard.draft) placeCard.addPoint(position);
+  else updateState({ selectedName: radio?.name ?? null, selectedPlaceKey: place?.key ?? null });
+});
+const placeCard = new PlaceCard(
+  () => updateState({}),
+  fetchPlaces,
+  () => updateState({ selectedPlaceKey: null }),
+);
 const alarmBanner = new AlarmBanner(showLiveRadio, renderSnapshot);
 const replay = new Replay(() => updateState({ tabName: "events" }), renderSnapshot);
 
 function updateState(changes) {
   Object.assign(state, changes);
   const matches = filterRadios(radios, state.query);
-  renderRadioList(radios, matches, (replay.frame ?? alarmBanner.page).events, state);
-  renderDetails(mapRadios.find((radio) => radio.name === state.selectedName));
+  const [{ events }, { draft }] = [replay.frame ?? alarmBanner.page, placeCard];
+  renderRadioList(radios, matches, { events, places: mapPlaces }, state);
+  renderDetails(!draft && mapRadios.find((radio) => radio.name === state.selectedName));
+  const place = mapPlaces.find(({ key }) => key === state.selectedPlaceKey);
+  const isOwn = place?.owner === snapshot.node_name;
+  placeCard.renderPlace(place, { isOwn, isReplay: Boolean(replay.frame) });
+  radioMap.renderPlaces(mapPlaces, state.selectedPlaceKey, draft);
   const mapMatches = replay.frame ? filterRadios(mapRadios, state.query) : matches;
   radioMap.renderRadios(mapRadios, mapMatches, state.selectedName);
 }
@@ -73,7 +92,13 @@ function showRadio(name) {
   showPanel("map-panel");
   const radio = mapRadios.find((candidate) => candidate.name === name);
   if (radio) radioMap.showRadio(radio);
-  updateState({ selectedName: name });
+  updateState({ selectedName: name, selectedPlaceKey: null });
+}
+
+function showPlace(key) {
+  showPanel("map-panel");
+  updateState({ selectedName: null, selectedPlaceKey: key });
+  radioMap.showPlace(mapPlaces.find((place) => place.key === key));
 }
 
 function showLiveRadio(name) {
@@ -89,6 +114,7 @@ function deriveReplayRadios({ now, radios, alarms }) {
 function renderSnapshot() {
   radios = deriveRadios(snapshot, Number(thresholdMenu.value), alarmBanner.page.alarms);
   mapRadios = replay.frame ? deriveReplayRadios(replay.frame) : radios;
+  mapPlaces = replay.frame ? derivePlaces(replay.frame.places) : places;
   const query = { node_id: snapshot.node_id, overdue_threshold_s: thresholdMenu.value };
   for (const link of document.querySelectorAll("a[download]")) {
     link.search = new URLSearchParams(query);
@@ -104,6 +130,15 @@ function renderSnapshot() {
   updateState({});
 }
 
+/** A failure needs no report of its own, because `fetchRadios` fails too. */
+async function fetchPlaces() {
+  const page = await requestJson(`/api/places?revision=${placeRevision}`).catch(() => null);
+  if (!page) return;
+  [placeRevision, places] = [page.revision, derivePlaces(page.places)];
+  renderText("place-pending", page.pending_count && `Changes only on your radio: ${page.pending_count}`);
+  renderSnapshot();
+}
+
 async function fetchRadios() {
   try {
     snapshot = await requestJson("/api/radios");
@@ -116,6 +151,7 @@ async function fetchRadios() {
     setNodeId(snapshot.node_id);
     messagePanel = new MessagePanel(snapshot.mesh_id, snapshot.node_name, showLiveRadio);
     startPolling(() => alarmBanner.fetchAlarms(), ALARM_POLL_INTERVAL_MS);
+    startPolling(fetchPlaces, PLACE_POLL_INTERVAL_MS);
     startPolling(() => messagePanel.fetchMessages(), MESSAGE_POLL_INTERVAL_MS);
   }
   renderSnapshot();
@@ -123,9 +159,16 @@ async function fetchRadios() {
 
 addButtonListener("panel-switch", (button) => showPanel(button.value));
 addButtonListener("tabs", (button) => updateState({ tabName: button.dataset.tab }));
-addButtonListener("radio-list", ({ value: name }) =>
-  state.tabName === "events" ? showRadio(name) : showLiveRadio(name),
-);
+addButtonListener("radio-list", ({ value }) => {
+  const showItem = { events: showRadio, places: showPlace }[state.tabName] ?? showLiveRadio;
+  showItem(value);
+});
+getElement("place-new").addEventListener("click", () => {
+  showPanel("map-panel");
+  replay.stop();
+  if (!placeCard.draft) placeCard.openForm({});
+  updateState({ selectedName: null, selectedPlaceKey: null });
+});
 addButtonListener("summary", (button) => {
   getElement("search").value = "";
   showPanel("radio-panel");
@@ -133,10 +176,9 @@ addButtonListener("summary", (button) => {
 });
 getElement("search").addEventListener("input", ({ target: { value: query } }) => {
   const matches = filterRadios(radios, query);
-  const tabName =
-    state.tabName === "events"
-      ? "events"
-      : findTabWithMatches(matches, query ? "radios" : state.tabName);
+  const tabName = ["events", "places"].includes(state.tabName)
+    ? state.tabName
+    : findTabWithMatches(matches, query ? "radios" : state.tabName);
   updateState({ query, tabName, selectedName: null });
   radioMap.fitMatches();
 });

@@ -4,16 +4,16 @@ import { EVENT_KINDS } from "./events.js";
 import { formatDuration } from "./format.js";
 import { CONDITIONS, getAgeColour } from "./radios.js";
 
-const FONT = '11px system-ui, "Segoe UI", Roboto, "Noto Sans", sans-serif';
+export const FONT = '11px system-ui, "Segoe UI", Roboto, "Noto Sans", sans-serif';
 const TEXT_COLOUR = "#17232b";
 const REPEATER_COLOUR = "#33505f";
 const CONDITION_COLOURS = { gone: "#b42318", overdue: "#b45309", shutDown: "#5b6b75" };
-const HALO_STYLE = { lineWidth: 3, lineJoin: "round", strokeStyle: "#f8f7f1" };
+export const HALO_STYLE = { lineWidth: 3, lineJoin: "round", strokeStyle: "#f8f7f1" };
 const ALARM_COLOUR = "#e00000";
 const ALARM_RADIUS_PX = 15;
-const LABEL_HEIGHT_PX = 14;
+export const LABEL_HEIGHT_PX = 14;
 const LABEL_OFFSET_PX = 12;
-const MAX_LABEL_CANDIDATE_COUNT = 250;
+export const MAX_LABEL_CANDIDATE_COUNT = 250;
 const MAX_OVERVIEW_ZOOM = 13.25;
 
 // The drawing order of markers. A landmark is a repeater, a search result or one of many alerts.
@@ -124,6 +124,7 @@ function getLabelText(radio, colourField) {
 /**
  * Label markers in descending order of priority, on their right or else on their left.
  * No label covers another, and only those above `PRIORITIES.landmark` may cover a marker.
+ * Return the labels' boxes.
  */
 export function drawLabels(context, markers, { colourField, zoom, width }) {
   const boxes = [];
@@ -161,4 +162,5 @@ export function drawLabels(context, markers, { colourField, zoom, width }) {
     context.strokeText(text, left, y + 4);
     context.fillText(text, left, y + 4);
   }
+  return boxes;
 }

@@ -12,6 +12,8 @@ import {
   drawMarkers,
   wrapLongitude,
 } from "./map-drawing.js";
+import { drawPlaceLabels, drawPlaces } from "./place-drawing.js";
+import { CATEGORIES } from "./places.js";
 import { AGE_CLASSES } from "./radios.js";
 
 const HIT_RADIUS_PX = 14;
@@ -20,10 +22,15 @@ const SELECTION_ZOOM = 15;
 const FIT_OPTIONS = { padding: [45, 45], maxZoom: 16, animate: false };
 
 /** Use the longitude that is nearest to `origin`, so that a mesh may span the antimeridian. */
-const locateRadio = ({ latitude, longitude }, origin) => [
+const locatePosition = ({ latitude, longitude }, origin) => [
   latitude,
   origin + wrapLongitude(longitude - origin),
 ];
+
+const describeMarker = ({ radio, place }) =>
+  radio
+    ? `${radio.label}\nFix ${formatFixAge(radio)} · heard ${formatHeardAge(radio)}`
+    : `${place.name}\n${CATEGORIES[place.category].label} · ${place.owner}`;
 
 export class RadioMap {
   #map = L.map("map", {
@@ -40,12 +47,16 @@ export class RadioMap {
   });
   #layer = new CanvasLayer((context) => this.#drawMarkers(context));
   #markers = [];
+  #places = [];
   #selectedName = null;
+  #selectedPlaceKey = null;
+  #isDrafting = false; // A click adds a point to the place in the form.
   #featureName = null; // Of the overlay under the pointer.
   #isFitting = true; // The view follows the matching radios until the user moves it.
   #isMovingView = false; // The page is the cause of the present `movestart` event.
 
-  constructor(selectRadio) {
+  /** `handleClick` gets the `radio` or else the `place` under the pointer, and the `position`. */
+  constructor(handleClick) {
     const map = this.#map;
     map.addLayer(this.#layer).addControl(L.control.scale({ position: "bottomright" }));
     loadBaseMap(map, (name) => (this.#featureName = name));
@@ -57,10 +68,11 @@ export class RadioMap {
     });
     map.on("mousemove", ({ containerPoint }) => this.#renderTooltip(containerPoint));
     map.on("mouseout", () => this.#renderTooltip(null));
-    map.on("click", ({ containerPoint }) => {
+    map.on("click", ({ containerPoint, latlng }) => {
       const marker = this.#findMarker(containerPoint);
       this.#renderTooltip(marker ? null : containerPoint); // A touch screen has no hover.
-      selectRadio(marker?.radio.name ?? null);
+      const position = { latitude: latlng.lat, longitude: wrapLongitude(latlng.lng) };
+      handleClick({ radio: marker?.radio, place: marker?.place, position });
     });
     getElement("zoom-in").addEventListener("click", () => map.zoomIn());
     getElement("zoom-out").addEventListener("click", () => map.zoomOut());
@@ -105,6 +117,24 @@ export class RadioMap {
     this.#updateView();
   }
 
+  /** `draft` stands for the published place with its `place_id`. */
+  renderPlaces(places, selectedKey, draft) {
+    const others = places.filter(({ place_id }) => place_id !== draft?.place_id);
+    this.#places = draft?.points.length ? [...others, draft] : others;
+    this.#selectedPlaceKey = draft?.key ?? selectedKey;
+    this.#isDrafting = Boolean(draft);
+    this.#isFitting &&= !draft; // The map must not move between two clicks.
+    this.#map.doubleClickZoom[draft ? "disable" : "enable"]();
+    this.#layer.scheduleDraw();
+  }
+
+  showPlace({ points }) {
+    this.#isFitting = false;
+    this.#updateView();
+    const positions = points.map(({ latitude, longitude }) => [latitude, longitude]);
+    this.#map.fitBounds(positions, { ...FIT_OPTIONS, maxZoom: SELECTION_ZOOM });
+  }
+
   fitMatches() {
     this.#isFitting = true;
     this.#updateView();
@@ -125,7 +155,7 @@ export class RadioMap {
     map.invalidateSize({ animate: false });
     const radios = this.#markers.filter(({ isFitted }) => isFitted).map(({ radio }) => radio);
     if (this.#isFitting && radios.length) {
-      const positions = radios.map((radio) => locateRadio(radio, radios[0].longitude));
+      const positions = radios.map((radio) => locatePosition(radio, radios[0].longitude));
       map.fitBounds(positions, FIT_OPTIONS);
     }
     this.#isMovingView = false;
@@ -137,7 +167,7 @@ export class RadioMap {
     const map = this.#map;
     const [origin, size] = [map.getCenter().lng, map.getSize()];
     for (const marker of this.#markers) {
-      const { x, y } = map.latLngToContainerPoint(locateRadio(marker.radio, origin));
+      const { x, y } = map.latLngToContainerPoint(locatePosition(marker.radio, origin));
       Object.assign(marker, { x, y });
     }
     return this.#markers.filter(
@@ -145,9 +175,28 @@ export class RadioMap {
     );
   }
 
+  /** Return the shapes of the visible places, with the selected one last. */
+  #projectPlaces() {
+    const map = this.#map;
+    const [origin, view] = [map.getCenter().lng, L.bounds([-40, -40], map.getSize().add([40, 40]))];
+    const project = (position) => map.latLngToContainerPoint(locatePosition(position, origin));
+    return this.#places
+      .map((place) => ({
+        place,
+        ...project(place.centre),
+        vertices: place.points.map(project),
+        isSelected: place.key === this.#selectedPlaceKey,
+        isMatch: true,
+      }))
+      .filter(({ vertices }) => view.intersects(L.bounds(vertices)))
+      .sort((a, b) => a.isSelected - b.isSelected);
+  }
+
+  /** Return the nearest marker of a radio or a place. */
   #findMarker({ x, y }) {
+    if (this.#isDrafting) return null;
     let [nearest, nearestDistancePx] = [null, HIT_RADIUS_PX];
-    for (const marker of this.#projectMarkers()) {
+    for (const marker of [...this.#projectPlaces(), ...this.#projectMarkers()]) {
       const distancePx = Math.hypot(marker.x - x, marker.y - y);
       if (marker.isMatch && distancePx <= nearestDistancePx)
         [nearest, nearestDistancePx] = [marker, distancePx];
@@ -155,15 +204,12 @@ export class RadioMap {
     return nearest;
   }
 
-  /** Describe the radio at `point`, or else the overlay's feature. Null hides the tooltip. */
+  /** Describe the radio or place at `point`, or else the overlay's feature. Null hides the tooltip. */
   #renderTooltip(point) {
     const marker = point && this.#findMarker(point);
-    const radio = marker?.radio;
-    const text = radio
-      ? `${radio.label}\nFix ${formatFixAge(radio)} · heard ${formatHeardAge(radio)}`
-      : point && this.#featureName;
+    const text = marker ? describeMarker(marker) : point && this.#featureName;
     renderText("tooltip", text);
-    this.#map.getContainer().style.cursor = marker ? "pointer" : "";
+    this.#map.getContainer().style.cursor = marker ? "pointer" : this.#isDrafting ? "crosshair" : "";
     if (!text) return;
     const { x, y } = marker ?? point;
     Object.assign(getElement("tooltip").style, { left: `${x}px`, top: `${y}px` });
@@ -179,7 +225,9 @@ export class RadioMap {
       width: map.getSize().x,
     };
     drawGraticule(context, map);
+    const shapes = this.#projectPlaces();
+    drawPlaces(context, shapes);
     drawMarkers(context, markers, style);
-    drawLabels(context, markers, style);
+    drawPlaceLabels(context, shapes, drawLabels(context, markers, style));
   }
 }

@@ -3,6 +3,7 @@
 import { createBadge, createElement, getElement, renderFields, renderList } from "./dom.js";
 import { EVENT_KINDS, renderEvents } from "./events.js";
 import { formatCoordinates, formatFixAge, formatHeardAge, formatTimestamp } from "./format.js";
+import { renderPlaceList } from "./places.js";
 import { CONDITIONS, LOW_BATTERY_PERCENT, createLabelLookup, hasLowBattery } from "./radios.js";
 import { createMatcher } from "./search.js";
 
@@ -78,6 +79,7 @@ const TABS = {
     ],
     emptyText: "No repeaters.",
   },
+  places: { includes: () => false, emptyText: "No places yet." },
   events: { includes: () => false, emptyText: "No events yet." },
 };
 
@@ -128,17 +130,19 @@ function renderRadios(matches, { tabName, selectedName }) {
   return models.length;
 }
 
-export function renderRadioList(radios, matches, events, state) {
+export function renderRadioList(radios, matches, { events, places }, state) {
   const { tabName, query } = state;
   for (const button of getElement("tabs").children) {
     button.ariaSelected = button.dataset.tab === tabName;
     const count = button.querySelector(".count");
     if (count) count.textContent = matches.filter(TABS[button.dataset.tab].includes).length;
   }
-  const rowCount =
-    tabName === "events"
-      ? renderEvents(events, createLabelLookup(radios), createMatcher(query))
-      : renderRadios(matches, state);
+  const renderers = {
+    events: () => renderEvents(events, createLabelLookup(radios), createMatcher(query)),
+    places: () => renderPlaceList(places, state.selectedPlaceKey, createMatcher(query)),
+  };
+  const rowCount = renderers[tabName]?.() ?? renderRadios(matches, state);
+  getElement("place-tools").hidden = tabName !== "places";
   getElement("health").hidden = tabName !== "repeaters" || Boolean(query);
   getElement("log-exports").hidden = tabName !== "events";
   getElement("overdue-setting").hidden = tabName !== "rollCall";

@@ -1,0 +1,82 @@
+"""The HTTP routes that list, publish, delete and dismiss places."""
+
+import asyncio
+from collections.abc import Callable
+
+from aiohttp import web
+from msgspec import Struct
+
+from cellmesh.client import NodeClient, UnavailableError
+from cellmesh.client.model import CellWrite, PlaceCategory, Position
+from cellmesh.client.requests import PlaceId
+from cellmesh.errors import InputError
+from cellmesh.gateways.place_log import LoggedPlace
+from cellmesh.gateways.web.http import MIRROR_KEY, create_json_response, read_json_body
+
+routes = web.RouteTableDef()
+
+
+class PlacePage(Struct):
+    revision: str
+    places: list[LoggedPlace]
+    pending_count: int  # Of the node's own changes that no other node is known to hold.
+
+
+class PlaceRequest(Struct, forbid_unknown_fields=True):
+    place_id: PlaceId  # The page draws it for a new place, so a retry publishes no second one.
+    name: str
+    category: PlaceCategory
+    note: str
+    points: list[Position]
+
+
+class PlaceReference(Struct, forbid_unknown_fields=True):
+    owner_address: int
+    place_id: PlaceId
+
+
+@routes.get("/api/places")
+async def get_places(request: web.Request) -> web.Response:
+    """The response is null if nothing has changed since the query's `revision`."""
+    mirror = request.app[MIRROR_KEY]
+    pending_count = mirror.pending_place_count
+    revision = f"{mirror.mirror_id}-{mirror.place_log.revision}-{pending_count}"
+    if revision == request.query.get("revision"):
+        return create_json_response(None)
+    return create_json_response(PlacePage(revision, mirror.place_log.list_places(), pending_count))
+
+
+@routes.post("/api/places")
+async def publish_place(request: web.Request) -> web.Response:
+    body = await read_json_body(request, PlaceRequest)
+    fields = (body.name, body.points, body.category, body.note, body.place_id)
+    return await _write_place(request, lambda node: node.set_place(*fields))
+
+
+@routes.post("/api/places/delete")
+async def delete_place(request: web.Request) -> web.Response:
+    body = await read_json_body(request, PlaceReference)
+    return await _write_place(request, lambda node: node.delete_place(place_id=body.place_id))
+
+
+@routes.post("/api/places/dismiss")
+async def dismiss_place(request: web.Request) -> web.Response:
+    log, body = request.app[MIRROR_KEY].place_log, await read_json_body(request, PlaceReference)
+    await asyncio.to_thread(log.dismiss_place, body.owner_address, body.place_id)
+    return create_json_response(None)
+
+
+async def _write_place(
+    request: web.Request, write_cell: Callable[[NodeClient], CellWrite]
+) -> web.Response:
+    def write_to_node() -> CellWrite:
+        with request.app[MIRROR_KEY].locator.connect() as node:
+            node.get_info()  # A frozen node would execute the write on waking, after its timeout.
+            return write_cell(node)
+
+    try:
+        return create_json_response(await asyncio.to_thread(write_to_node))
+    except UnavailableError as error:
+        raise web.HTTPServiceUnavailable(text=str(error)) from error
+    except InputError as error:
+        raise web.HTTPBadRequest(text=str(error)) from error
