@@ -42,6 +42,29 @@ def test_gone_after_an_accepted_frame_is_false(history, accepting, gone_s, expec
     assert list_kinds(history) == expected
 
 
+@pytest.mark.parametrize(
+    ("frame_times_s", "withdrawn_s", "expected"),
+    [
+        ([969.9997], 970.01, []),
+        ([969.9997], None, ["false_gone"]),
+        ([969.9997], 970.1, ["false_gone"]),
+        ([969.99], 970.01, ["false_gone"]),
+        ([100, 969.9997], 970.01, ["false_gone"]),
+        ([99.9999, 969.9997], 970.01, []),
+    ],
+)
+def test_frame_that_waits_for_the_sync_of_a_report_is_accepted_after_it(
+    history, frame_times_s, withdrawn_s, expected
+):
+    history.apply(0, 10, "pause")
+    for time_s in frame_times_s:
+        history.add_frame(time_s, 0, [1], [1])
+    history.record(1, 970, "owner_gone", 0)
+    if withdrawn_s is not None:
+        history.record(1, withdrawn_s, "gone_withdrawal", 0)
+    assert [kind for kind in list_kinds(history) if kind == "false_gone"] == expected
+
+
 @pytest.mark.parametrize(("is_new_boot_shown", "expected"), [(False, []), (True, ["false_gone"])])
 def test_shutdown_excuses_gone_until_the_next_boot_is_shown(history, is_new_boot_shown, expected):
     history.apply(0, 600, "shutdown", "stop")

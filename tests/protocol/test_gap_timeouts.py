@@ -90,3 +90,28 @@ def test_reader_gives_up_only_while_a_relay_still_lacks_the_message(ana, ben, ri
         ben.synchronize_clocks(ridge)
     assert ben.take_inbox_entries() == []
     assert ben.wait_with_relay(ridge, 20) == EXPECTED_GAP
+
+
+def test_reader_waits_while_repair_fills_other_holes_of_the_ring(ana, ben, ridge, timeline):
+    """The answers are younger than the timeout, as under a backlog of the sender's messages."""
+    missing, blocked = send_two_messages(ana, ben)
+    *answers, newest = (ana.send_message("cho", "backlog") for _ in range(12))
+    ana.wipe().merge_records(newest)
+    ben.merge_records(blocked, newest, ana.get_cell(ana, LOSS), age_s=1)
+    entries = []
+    for answer in answers:
+        entries += ben.wait_with_relay(ridge, 50, [ana]) + ben.deliver_records(answer, age_s=60)
+    assert entries + ben.deliver_records(missing) == ["a", "b"]
+
+
+def test_wait_for_a_heard_sender_does_not_use_up_the_wait_for_a_returned_holder(
+    ana, ben, cho, ridge
+):
+    missing, blocked = send_two_messages(ana, ben)
+    ben.merge_records(blocked)
+    assert ben.wait_with_relay(ridge, HOUR_S, [ana]) == []
+    ana.wipe().merge_records(blocked)
+    ben.synchronize_clocks(cho)
+    ben.merge_records(ana.get_cell(ana, LOSS))
+    assert ben.wait_with_relay(ridge, 60, [ana, cho]) == []
+    assert ben.deliver_records(missing) == ["a", "b"]

@@ -2,7 +2,8 @@
 
 import pytest
 
-from cellmesh.protocol.core.records import LOSS, POSITION, STATUS
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.core.records import LOSS, POSITION, STATUS, create_copy
 from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.values import RING_SIZE
 
@@ -180,3 +181,54 @@ def test_later_status_of_two_lost_disks_wins_although_its_mesh_had_no_clock(ana,
     ana.wipe().synchronize_clocks(ben)
     ana.merge_records(later, earlier)
     assert ana.get_cell(ana, STATUS).value == later.value
+
+
+@pytest.mark.parametrize("kind", [POSITION, STATUS])
+def test_reader_shows_a_version_of_a_lost_disk_only_once_its_owner_names_it(ana, ben, kind):
+    """The later version has the lower stamp, because it was written on an undated clock."""
+    earlier = write_version(ana, kind, 0)
+    ana.timeline.advance(600)
+    for node in (ana, ben):
+        node.wall_clock_error_s = None
+        node.wipe()
+    ana.synchronize_clocks(ben)
+    later = write_version(ana, kind, 1)
+    ben.receive_all(ana)
+    assert ben.view_owner(ana).cells[kind].copy == create_copy(ben.context.network, later)
+    ana.wall_clock_error_s = 0
+    ben.synchronize_clocks(ana.wipe())
+    ana.timeline.advance(ben.grid.catch_up_us // SECOND_US + 1)
+    ben.merge_records(earlier)
+    assert kind not in ben.view_owner(ana).cells
+    latest = write_version(ana, kind, 2)
+    ben.receive_all(ana)
+    assert ben.view_owner(ana).cells[kind].copy == create_copy(ben.context.network, latest)
+
+
+def test_restored_status_yields_to_its_successor_after_a_small_clock_jump(ana, ben):
+    """The successor keeps its stamp through a jump of less than 5 s."""
+    ana.boot({}, is_clock_set=False)
+    ana.timeline.advance(11)
+    ana.write_status("earlier")
+    snapshot = ana.take_snapshot()
+    ana.state.note_clock(None, ana.now_us)
+    ana.timeline.advance(0.5)
+    later = ana.write_status("later")
+    ben.wall_clock_error_s = 4
+    ben.wipe().merge_records(later)
+    ana.boot(snapshot, is_clock_set=False)
+    ana.receive_all(ben)
+    assert ana.get_cell(ana, STATUS).value == "later"
+
+
+def test_status_without_a_wall_clock_is_dated_by_the_first_heard_clock(ana, ben):
+    """The frame that sets a clock is not accepted, so the snapshot precedes any contact."""
+    ana.wall_clock_error_s = None
+    ana.boot({}, is_clock_set=False)
+    ana.write_status("earlier")
+    ana.state.note_clock(ben.mesh_us, ana.now_us)
+    snapshot = ana.take_snapshot()
+    write_version(ana, STATUS, 1)
+    ben.receive_all(ana)
+    ben.receive_all(ana.restart(snapshot))
+    assert ben.get_cell(ana, STATUS).value == "status 1"

@@ -10,6 +10,7 @@ from cellmesh.protocol.effects import GapNoticed, HistoryReset
 from cellmesh.protocol.interface import OwnerState, WriteState
 from cellmesh.protocol.node import CellNode
 from cellmesh.protocol.values import CellKind, unpack_telemetry
+from cellmesh.protocol.wire.frames import Update
 from tests.support.frame_loss import drop_frames, list_cell_kinds
 from tests.support.inbox import read_texts
 from tests.support.inbox_events import get_lateness
@@ -549,4 +550,21 @@ def test_no_gap_notice_if_the_holder_starts_just_before_the_timeout(start_mesh):
     reference.wait_until(lambda: reference.read_inbox("ben"), 480, 0.5)
     mesh.advance_to(reference.now_us - 1_000_000)
     mesh.apply_action("start", ["cho"])
+    assert mesh.finish().violations == []
+
+
+def test_late_identity_of_a_shown_walk_in_does_not_postpone_its_gone_report(
+    start_mesh, monkeypatch
+):
+    """The wiped walk-in has written its identity again."""
+    mesh = start_mesh(walk_in_names=["dee"], duration_s=2000)
+    mesh.apply_action("start", ["dee"])
+    mesh.write_cell("dee", StatusWrite("on the ridge"))
+    mesh.advance(180)
+    with monkeypatch.context() as patch:
+        drop_frames(patch, lambda frame, _: Update in map(type, frame.items), mesh.get_index("ben"))
+        restart_node(mesh, "dee", "wipe")
+        mesh.advance(120)
+        mesh.apply_action("crash", ["dee"])
+        mesh.advance(120)
     assert mesh.finish().violations == []

@@ -16,7 +16,7 @@ from cellmesh.analysis.intervals import (
 )
 from cellmesh.analysis.truth.connectivity import PairIntervals
 from cellmesh.analysis.truth.gone_reports import GoneReports, GoneStates
-from cellmesh.analysis.truth.lifecycle import MAX_REPORT_DELAY_US
+from cellmesh.analysis.truth.lifecycle import MAX_REPORT_DELAY_US, SYNC_DURATION_US
 from cellmesh.analysis.truth.partitions import Separations
 from cellmesh.analysis.truth.run import Run
 from cellmesh.analysis.truth.views import ReaderView
@@ -137,9 +137,7 @@ class GoneChecker:
         if not len(owners):
             return
         connected_us = self._find_sufficient_connections(connected, owners, times_us)
-        accepted_us = self._recently_accepted.find_starts(
-            self._get_pairs(view.reader, owners), times_us
-        )
+        accepted_us = self._find_last_acceptances(view.reader, owners, times_us)
         for index in np.flatnonzero((connected_us >= 0) | (accepted_us >= 0)).tolist():
             owner, time_us = int(owners[index]), int(times_us[index])
             if self._is_after_shutdown(view, owner, time_us):
@@ -150,6 +148,21 @@ class GoneChecker:
                 start_us = connected_us[index]
                 detail = f"it was connected for 8 minutes or more from {format_time(start_us)}"
             log.add(time_us, ViolationKind.FALSE_GONE, view.reader, owner, detail)
+
+    def _find_last_acceptances(self, reader: int, owners: Integers, times_us: Integers) -> Integers:
+        """Return the arrival of the last frame accepted in 14.5 minutes before each report, or -1.
+
+        A node takes no input during a sync. A frame that arrives during that of a report is
+        accepted after the report, which the withdrawal among the frame's effects proves.
+        """
+        pairs = self._get_pairs(reader, owners)
+        arrivals_us = self._recently_accepted.find_starts(pairs, times_us)
+        withdrawn_us = self._states.compute_intervals(reader).find_ends(owners, times_us)
+        is_queued = (times_us - SYNC_DURATION_US < arrivals_us) & (times_us < withdrawn_us)
+        is_queued &= withdrawn_us <= arrivals_us + MAX_REPORT_DELAY_US
+        earlier_us = self._recently_accepted.find_starts(pairs, (arrivals_us - 1).clip(0))
+        earlier_us[earlier_us + EARLIEST_GONE_US < times_us] = -1
+        return np.where(is_queued, earlier_us, arrivals_us)
 
     def _find_sufficient_connections(
         self, connected: IntervalSet, owners: Integers, times_us: Integers

@@ -6,8 +6,9 @@ from cellmesh.analysis.history.reading import History
 from cellmesh.analysis.history.schema import EventType
 from cellmesh.analysis.intervals import NEVER_US, IntervalSet
 
+SYNC_DURATION_US = 10_000
 # Unpaused time from an input to the report of its effects: five queued disk syncs.
-MAX_REPORT_DELAY_US = 50_000
+MAX_REPORT_DELAY_US = 5 * SYNC_DURATION_US
 _END_TYPES = (EventType.CRASH, EventType.SHUTDOWN, EventType.STOP)
 
 

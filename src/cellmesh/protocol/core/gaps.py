@@ -81,11 +81,18 @@ class GapPolicy:
         self._reviewed_us = 0
         # By sender: when a frame last had an old message of it, which is a sign of repair.
         self._repaired_us: dict[int, int] = {}
+        self._supplied_us: dict[int, int] = {}  # By sender: when it last held an awaited message.
         self.next_review_us = NEVER_US
 
-    def note_heard_message(self, sender: int, sent_us: int, is_new: bool, now_us: int) -> None:
+    def note_heard_message(self, message: Message, sent_us: int, is_new: bool, now_us: int) -> None:
         """A sender's answers go in order, so one that this reader has is no sign of a lower one."""
-        if sent_us < now_us - self.timeout_us:
+        sender = message.owner
+        fills_hole = (
+            is_new
+            and sender in self._awaited_us
+            and any(each.rank > message.rank for each in self._store.rings[sender].values())
+        )
+        if fills_hole or sent_us < now_us - self.timeout_us:
             self._repaired_us[-1 if is_new else sender] = now_us
 
     def note_lacked_messages(self, missing: MissingMessages) -> None:
@@ -204,13 +211,15 @@ class GapPolicy:
         )
         is_own_send = not hole.is_recovered and (loss is None or loss.stamp < hole.message.stamp)
         if is_sender_heard and is_own_send:
+            self._supplied_us[sender] = now_us
             return False  # The sender holds it, or will say that it has lost a disk.
         if hole.link == hole.message.link and hole.message.body is not None:
             return now_us > since_us + GONE_TIMEOUT_US  # It cannot be decrypted.
         # In a large mesh some node is always in prospect, so the extension has a limit.
         signs = chain(presence.returned_us.items(), self._repaired_us.items())
         prospect_us = max((time_us for address, time_us in signs if address != sender), default=0)
-        prospect_us = min(prospect_us, since_us + GONE_TIMEOUT_US)
+        extended_us = max(since_us, self._supplied_us.get(sender, 0))
+        prospect_us = min(prospect_us, extended_us + GONE_TIMEOUT_US)
         # The relays may have got it since an earlier request, and this reader missed the answer.
         is_lacked = (sender, hole.link) in self._lacked_holes
         return now_us > max(since_us, prospect_us) + timeout_us and is_lacked

@@ -219,6 +219,8 @@ class NodeState:
             self._owner.note_clock(was_set)
             self._outbox.note_clock(now_us)
             self._update_unacknowledged()
+        if not was_set and mesh_us is not None and clock.boot_wall_us is None:
+            self._owner.note_contact()  # No later boot could date its writes better.
         return jump_us
 
     def note_contact(self, sender: int, boot_id: int, sent_us: int, now_us: int) -> None:
@@ -259,7 +261,7 @@ class NodeState:
         if record.owner == self._context.address or (is_new and self._pending_receipts):
             self._update_unacknowledged()
         if isinstance(record, Message):
-            self._gaps.note_heard_message(record.owner, created_us, is_new, now_us)
+            self._gaps.note_heard_message(record, created_us, is_new, now_us)
             if is_new:
                 self.confirmed.note_message(record)
         return is_new
@@ -347,8 +349,9 @@ class NodeState:
             if kind == FORK and owner != self._context.address:
                 self._inbox.note_fork(cell)
             elif kind == MEMBER:
+                is_first = self.directory.get_member(owner) is None
                 self.directory.add_member(cell)
-                self.presence.note_member(owner, now_us)
+                self.presence.note_member(owner, is_first, now_us)
                 self.presence.note_alive((owner,), created_us, now_us)
                 self._outbox.seal_waiting_messages()
                 self._update_unacknowledged()

@@ -141,10 +141,11 @@ class Owner:
             if (time_us := self._find_write_time_us(kind)) is None:
                 continue
             own, resolution_ms = self._own[kind], TICK_MS if kind in ROW_KINDS else SECOND_MS
-            if time_us < 0:  # Just below what that boot gave it, and its later writes, on contact.
-                stamp = (
-                    self._clock.compute_stamp(time_us, resolution_ms, time_us - own.uptime_us) - 1
-                )
+            if time_us < 0:
+                # Below that boot's later writes, whose clock may lag this one by the margin.
+                boot_us = time_us - own.uptime_us
+                time_us -= WALL_MARGIN_US
+                stamp = self._clock.compute_stamp(time_us, resolution_ms, boot_us) - 1
             else:
                 stamp = self._clock.compute_stamp(time_us, resolution_ms)
             if stamp > own.stamp + margin_ms:

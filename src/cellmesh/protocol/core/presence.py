@@ -65,6 +65,7 @@ class Presence:
         self.disowned_cells: list[Cell] = []  # A later row of the last frame lacked each.
         # By kind and owner: when the held version, or an earlier one, was the owner's newest.
         self._proofs_us = [[DISTANT_PAST_US] * MAX_NODE_COUNT for _ in CLIENT_KINDS]
+        self._min_proofs_us: dict[tuple[int, int], int] = {}  # By owner and kind, after a fork.
         self._text_hashes = [0] * MAX_NODE_COUNT  # Of the full row that proves the telemetry.
         self._last_rows: list[Row | None] = [None] * MAX_NODE_COUNT  # Most rows are repeats.
         self._vouched_masks = [0] * MAX_NODE_COUNT  # By owner, a bit for each kind.
@@ -90,8 +91,10 @@ class Presence:
             if time_us > heard_us[address] and address != self._context.address:
                 self._set_evidence(address, time_us, now_us)
 
-    def note_member(self, address: int, now_us: int) -> None:
-        self._silences_us[address], self._is_live[address] = now_us, False
+    def note_member(self, address: int, is_first: bool, now_us: int) -> None:
+        """Take a walk-in's identity. Only the first one starts its timeout."""
+        if is_first:
+            self._silences_us[address], self._is_live[address] = now_us, False
         self._context.effects.changed_owners.append(address)
         self._review_owner(address, now_us)
 
@@ -273,8 +276,11 @@ class Presence:
     def _set_cell(self, cell: Cell, written_us: int) -> None:
         """The caller stores `cell` in the same sync, so that no shown version is lost."""
         address, kind = cell[:2]
-        if kind != END and self._store.cells[kind][address] is None:
-            self._revoke_absence_proof(cell)
+        if kind != END:
+            if (held := self._store.cells[kind][address]) is None:
+                self._revoke_absence_proof(cell)
+            elif cell.value != held.value:
+                self._revoke_forked_proof(cell, written_us)
         self._store.set_cell(cell, written_us)
         effects = self._context.effects
         if kind != END:
@@ -299,6 +305,23 @@ class Presence:
         if stamp_us < self._proofs_us[kind][address]:
             self._proofs_us[kind][address] = DISTANT_PAST_US
         if stamp_us < 0:
+            self._vouched_masks[address] &= ~(1 << kind)
+
+    def _revoke_forked_proof(self, cell: Cell, written_us: int) -> None:
+        """Withhold `cell` if the owner had the held version as its newest after that write.
+
+        The two are then from different disks, whose stamps may be on different clocks. The owner
+        chooses between them, and a later proof shows its choice.
+        """
+        address, kind = cell[:2]
+        offset_us, proof_us = self._clock.offset_us, self._proofs_us[kind][address]
+        if kind in TEXT_KINDS and self._has_texts(address, self._text_hashes[address]):
+            proof_us = max(proof_us, self._proofs_us[TELEMETRY][address])
+        elif kind not in TEXT_KINDS:
+            proof_us -= (proof_us + offset_us) % TICK_US  # As stamps of that kind are rounded.
+        if max(cell.stamp * MILLISECOND_US - offset_us, written_us) + WALL_MARGIN_US < proof_us:
+            self._min_proofs_us[address, kind] = proof_us + 1
+            self._proofs_us[kind][address] = DISTANT_PAST_US
             self._vouched_masks[address] &= ~(1 << kind)
 
     def _prove_full_row(
@@ -393,8 +416,12 @@ class Presence:
             and self._has_texts(address, self._text_hashes[address])
         )
         for kind in CLIENT_KINDS:
-            is_proven = proofs_us[kind][address] >= since_us
-            if not mask >> kind & 1 and (is_proven or (has_text_proof and kind in TEXT_KINDS)):
+            if mask >> kind & 1:
+                continue
+            proof_us = proofs_us[kind][address]
+            if has_text_proof and kind in TEXT_KINDS:
+                proof_us = max(proof_us, proofs_us[TELEMETRY][address])
+            if proof_us >= max(since_us, self._min_proofs_us.get((address, kind), 0)):
                 self._vouched_masks[address] |= 1 << kind
                 if cell := self._store.cells[kind][address]:
                     effects.shown_copies.append(create_copy(self._context.network, cell))
