@@ -5,12 +5,14 @@ import string
 
 import pytest
 
-from cellmesh.node.writes import StatusWrite, TelemetryWrite
+from cellmesh.node.writes import EmergencyWrite, StatusWrite, TelemetryWrite
+from cellmesh.protocol.access.backbone import Backbone
+from cellmesh.protocol.core.records import END
 from cellmesh.protocol.effects import GapNoticed, HistoryReset
 from cellmesh.protocol.interface import OwnerState, WriteState
 from cellmesh.protocol.node import CellNode
 from cellmesh.protocol.values import CellKind, unpack_telemetry
-from cellmesh.protocol.wire.frames import Update
+from cellmesh.protocol.wire.frames import Filter, Update
 from tests.support.frame_loss import drop_frames, list_cell_kinds
 from tests.support.inbox import read_texts
 from tests.support.inbox_events import get_lateness
@@ -568,3 +570,43 @@ def test_late_identity_of_a_shown_walk_in_does_not_postpone_its_gone_report(
         mesh.apply_action("crash", ["dee"])
         mesh.advance(120)
     assert mesh.finish().violations == []
+
+
+def test_wiped_owner_gets_its_emergency_back_although_its_filters_are_lost(start_mesh, monkeypatch):
+    """Until then its rows name other texts, so a restarted reader cannot show the emergency."""
+    mesh = start_mesh(duration_s=1500)
+    mesh.write_cell("ana", StatusWrite("at the creek"))
+    emergency = mesh.write_cell("ana", EmergencyWrite("trapped"))
+    mesh.advance(120)
+    drop_frames(monkeypatch, lambda frame, _: Filter in map(type, frame.items))
+    restart_node(mesh, "ana", "wipe")
+    restart_node(mesh, "ben")
+    mesh.wait_until(lambda: mesh.read_cell("ben", "ana", CellKind.EMERGENCY) == emergency, 180)
+    assert mesh.read_cell("ana", "ana", CellKind.EMERGENCY) == emergency
+
+
+def test_radio_passes_on_a_shutdown_notice_that_only_a_radio_has_relayed(start_mesh, monkeypatch):
+    """The repeater misses the owner's frames, and those of the relay, which then crashes."""
+    mesh = start_mesh(duration_s=1500)
+    relay, repeater = mesh.get_index("ben"), mesh.get_index("ridge")
+    senders, holder = {mesh.get_index("ana"), relay}, mesh.get_index("cho")
+    choose_route = Backbone.choose_route
+
+    def choose_route_and_role(backbone, now_us):
+        choose_route(backbone, now_us)
+        backbone.is_relay = backbone._context.address in (relay, repeater)
+
+    monkeypatch.setattr(Backbone, "choose_route", choose_route_and_role)
+    mesh.advance(60)
+    drop_frames(
+        monkeypatch,
+        lambda frame, _: frame.origin.sender in senders and END in list_cell_kinds(frame),
+        repeater,
+    )
+    drop_frames(monkeypatch, lambda frame, _: not frame.origin.is_turn, holder)
+    drop_frames(monkeypatch, lambda frame, _: Filter in map(type, frame.items))  # No repair.
+    mesh.apply_action("shutdown", ["ana"])
+    mesh.wait_until(lambda: mesh.get_owner("cho", "ana").state is OwnerState.GONE, 60)
+    mesh.advance(15)
+    mesh.apply_action("crash", ["ben"])
+    mesh.wait_until(lambda: mesh.get_owner("ridge", "ana").has_shut_down, 90)

@@ -199,6 +199,17 @@ class Presence:
             self._text_hashes[address],
         )
 
+    def list_unnamed_texts(self, row: Row, now_us: int) -> list[Cell]:
+        """Return the held text cells if a full row of a newly booted owner names others.
+
+        It may have lost them with its disk, and until it has them back no row proves any.
+        """
+        returned_us = self.returned_us.get(row.address, DISTANT_PAST_US)
+        if row.form is not Form.FULL or now_us > returned_us + GONE_TIMEOUT_US:
+            return []
+        texts = self._store.list_text_cells(row.address)
+        return [] if row.text_hash == compute_text_hash(*texts) else list(filter(None, texts))
+
     def review_owners(self, now_us: int) -> None:
         """Report the owners that have timed out, and store how long the overdue ones are silent."""
         self.next_review_us = now_us + SILENCE_STORE_INTERVAL_US

@@ -142,6 +142,10 @@ def is_urgent(record: Record) -> bool:
     return isinstance(record, Message) and record.is_urgent
 
 
+def is_end(record: Record) -> bool:
+    return isinstance(record, Cell) and record.kind == END
+
+
 def freeze_value(value: Any) -> Any:
     """Return a decoded value with tuples in place of its lists."""
     return tuple(map(freeze_value, value)) if isinstance(value, list) else value

@@ -143,7 +143,7 @@ class FrameDispatcher:
                     self.relay.grants.cancel_request(sender)
         if self.relay is not None:
             self.relay.note_sender(sender, origin.session_id, now_us)
-        return Reception(origin, exposure, demand)
+        return Reception(origin, exposure, demand, origin.is_turn and self._is_local_turn(sender))
 
     def _is_local_turn(self, sender: int) -> bool:
         """A radio's turn may reach no repeater. Where those are heard, only theirs are proof."""
@@ -205,7 +205,7 @@ class FrameDispatcher:
     def _receive_rows(
         self, rows: tuple[Row, ...], frame: Frame, reception: Reception, now_us: int
     ) -> None:
-        state, (origin, exposure, demand) = self._state, reception
+        state, (origin, exposure, demand, _) = self._state, reception
         if origin.is_turn:
             if not (is_local := self._is_local_turn(origin.sender)):
                 self._uplink.voucher.note_rows(rows)
@@ -258,6 +258,8 @@ class FrameDispatcher:
             held = self._state.store.cells[kind][row.address]
             if held is not None and is_newer_cell(held, cell) and self.relay is not None:
                 self.relay.queue.request_record(held, demand, now_us)
+        for text in self._state.presence.list_unnamed_texts(row, now_us):
+            self._records.offer_record(text, demand, now_us)
 
     def is_sparse_relay(self) -> bool:
         relay = self.relay

@@ -10,7 +10,7 @@ import math
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
 from cellmesh.protocol.context import NEVER_US, NodeContext
-from cellmesh.protocol.core.records import END, Cell, Key, Record
+from cellmesh.protocol.core.records import Key, Record, is_end
 
 SETTLE_ROUNDS = 8  # A record has been echoed by then, if any relay has it.
 DOUBLING_ROUNDS = 1.5
@@ -66,8 +66,8 @@ class Offers:
 
     def note_overheard_record(self, record: Record, is_relay: bool, now_us: int) -> None:
         """Take a new record from outside the turns. Its sender may stop before a relay has it."""
-        is_end = isinstance(record, Cell) and record.kind == END  # Readers need it within 120 s.
-        min_delay_us = 0 if is_end else SETTLE_ROUNDS * self._grid.round_us
+        # Readers need an end within 120 s.
+        min_delay_us = 0 if is_end(record) else SETTLE_ROUNDS * self._grid.round_us
         self._add_record(record, None if is_relay else min_delay_us, now_us)
 
     def note_echo(self, record: Record, now_us: int) -> bool:

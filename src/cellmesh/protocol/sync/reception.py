@@ -5,8 +5,9 @@ from itertools import chain
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
+from cellmesh.protocol.core.presence import SHUTDOWN_NOTICE_US
 from cellmesh.protocol.core.recipients import get_name_code
-from cellmesh.protocol.core.records import END, Cell, Message, Receipt, Record, is_urgent
+from cellmesh.protocol.core.records import Cell, Message, Receipt, Record, is_end, is_urgent
 from cellmesh.protocol.sync.acknowledgements import list_acknowledged_records
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.offers import Offers
@@ -35,7 +36,7 @@ class RecordReceiver:
         self.relay: Relay | None = None
 
     def receive_update(self, update: Update, reception: Reception, now_us: int) -> None:
-        state, relay, (origin, exposure, demand) = self._state, self.relay, reception
+        state, relay, (origin, exposure, demand, _) = self._state, self.relay, reception
         content, mesh_us = update
         record, is_whole = content, not isinstance(content, Fragment)
         if isinstance(record, Fragment):
@@ -49,7 +50,7 @@ class RecordReceiver:
         created_us = DISTANT_PAST_US if mesh_us < 0 else mesh_us - state.clock.offset_us
         held = state.store.get_record(record.key)
         if origin.is_turn and (held is None or held.order <= record.order):
-            self._note_echo(record, now_us)
+            self._note_echo(record, reception, now_us)
         is_new = state.merge_record(record, created_us, now_us)
         self.spread_changes(now_us)
         if relay is not None:
@@ -65,9 +66,11 @@ class RecordReceiver:
             if is_urgent(record) and record.owner == origin.sender:
                 self._uplink.window.calls.note_overheard_call(record, now_us)
             # A radio's turn is weak, and few relays may all have missed the frame.
-            is_end = isinstance(record, Cell) and record.kind == END
-            if relay is not None or is_end or self._offers.relay_count < MAX_SPARSE_COUNT:
+            is_sparse = self._offers.relay_count < MAX_SPARSE_COUNT
+            if relay is not None or is_sparse or is_end(record):
                 self._offers.note_overheard_record(record, relay is not None, now_us)
+        elif is_new and relay is None and self._needs_repeater(record, reception, now_us):
+            self._offers.note_overheard_record(record, False, now_us)
 
     def receive_acknowledgement(
         self, item: Acknowledgement, reception: Reception, now_us: int
@@ -79,7 +82,7 @@ class RecordReceiver:
             relay.queue.list_records() + relay.acknowledgements.list_records() if relay else (),
         )
         for record in list_acknowledged_records(self._state.store, item, awaited):
-            self._note_echo(record, now_us)
+            self._note_echo(record, reception, now_us)
             if relay is not None:
                 relay.queue.note_holder(record.key, reception.origin.sender)
                 relay.acknowledgements.add_exposure(record, reception.exposure)
@@ -129,6 +132,16 @@ class RecordReceiver:
         elif isinstance(record, Message) and held is None and store.is_below_ring(record):
             self._repair.offer_ring_proof(record, demand, now_us)
 
-    def _note_echo(self, record: Record, now_us: int) -> None:
-        self._uplink.note_echo(record, now_us)
+    def _needs_repeater(self, record: Record, reception: Reception, now_us: int) -> bool:
+        """A radio that relays may stop before a repeater has a shutdown notice, which is urgent."""
+        return (
+            reception.is_local
+            and is_end(record)
+            and record.owner != self._context.address
+            and now_us < self._state.store.get_created_us(record) + SHUTDOWN_NOTICE_US
+        )
+
+    def _note_echo(self, record: Record, reception: Reception, now_us: int) -> None:
+        if not self._needs_repeater(record, reception, now_us):
+            self._uplink.note_echo(record, now_us)
         self._state.note_held_elsewhere(record)

@@ -68,6 +68,7 @@ class Reception(NamedTuple):
     origin: FrameOrigin
     exposure: float  # The share of this node's readers that the frame is taken to have reached.
     demand: float  # The exposure that an answer needs, or 0 if this node should not answer.
+    is_local: bool = False  # A radio's turn where repeaters are heard, which may have missed it.
 
 
 class Difference(NamedTuple):
@@ -147,7 +148,7 @@ class Repair:
 
     def receive_filter(self, item: Filter, reception: Reception, now_us: int) -> None:
         topic, start, end, size_bits, bits = item
-        origin, _, demand = reception
+        origin, demand = reception.origin, reception.demand
         if not (self.is_relay or origin.is_turn) or self._is_premature(topic, now_us):
             return
         if not size_bits:
@@ -174,7 +175,7 @@ class Repair:
             self._set_differences(topic, start, end, [difference], now_us)
 
     def receive_request(self, item: MissingMessages, reception: Reception, now_us: int) -> None:
-        state, (origin, _, demand) = self._state, reception
+        state, origin, demand = self._state, reception.origin, reception.demand
         if origin.is_turn:
             state.note_lacked_elsewhere(item, now_us)
             if self._forwarded_requests.get(item.sender) == item:
