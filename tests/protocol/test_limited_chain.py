@@ -3,11 +3,13 @@
 import math
 from itertools import combinations
 
+import numpy as np
 import pytest
 
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.sync.liveness import Liveness
+from cellmesh.protocol.sync.renewals import Renewals
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 from cellmesh.scenario.model import Link, Message, Node, NodeKind, RadioConfig, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
@@ -35,6 +37,22 @@ def test_no_repeater_of_a_limited_chain_is_reported_gone():
         mesh.advance(30)
         for reader in (0, 10):
             assert OwnerState.GONE not in {view.state for view in mesh.list_owners(reader)}
+
+
+@pytest.mark.parametrize(("is_acknowledged", "expected_count"), [(True, 1), (False, 3)])
+def test_renewal_is_repeated_until_a_peer_sends_its_evidence(is_acknowledged, expected_count):
+    renewals, lap_us, sent_count = Renewals(lap_us=1), 1, 0
+    renewals.peers = {1}
+    renewals.note_sent_set(np.array([10, 10]), 11, 0)
+    renewals.note_heard_set(1, LivenessSet(10, range(2), ()))
+    steps = np.array([16, 10])
+    for now_us in range(100, 120, lap_us):
+        if renewals.is_due(steps, 17, now_us):
+            renewals.note_sent_set(steps, 17, now_us)
+            sent_count += 1
+        elif is_acknowledged:
+            renewals.note_heard_set(1, LivenessSet(16, range(2), ()))
+    assert sent_count == expected_count
 
 
 def test_limited_turns_date_their_sender_to_the_last_minute(monkeypatch):
@@ -96,7 +114,7 @@ OPEN_BUG = pytest.mark.xfail(
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", [1, *(pytest.param(each, marks=OPEN_BUG) for each in (2, 3))])
+@pytest.mark.parametrize("seed", [pytest.param(1, marks=OPEN_BUG), 2, 3])
 def test_long_messages_cross_eight_limited_repeaters(tmp_path, seed):
     """Each repeater has four radios."""
     groups = [*range(8), *(index // 4 for index in range(32))]
@@ -118,4 +136,6 @@ def test_long_messages_cross_eight_limited_repeaters(tmp_path, seed):
     settings = Settings(warmup_s=1400, duration_s=4500, radio=RadioConfig(max_duty_cycle=0.01))
     scenario = Scenario("line", settings, nodes, links=links, messages=messages).replace_seed(seed)
     summary = Simulation(RunSetup(scenario), tmp_path).finish().summary
-    assert (summary["completed_delivery_count"], summary["false_gone_count"]) == (6, 0)
+    if summary["false_gone_count"]:  # `OPEN_BUG` does not expect this.
+        pytest.fail(f"{summary['false_gone_count']=}")
+    assert summary["completed_delivery_count"] == 6

@@ -21,7 +21,7 @@ class Priority(Enum):
     """The airtime, in turns, that a limited relay's frame leaves. A renewal may use all of it."""
 
     MAIL = 0.5
-    ROUTINE = 1.5
+    ROUTINE = 2.4
     SPARE = 2.5
 
 

@@ -451,7 +451,9 @@ class Gossip:
         return frame if relay.fill_window(frame.body, now_us) else None
 
     def _update_peers(self, relay: Relay, now_us: int) -> None:
-        self._turns.peers = peers = self._backbone.list_peers(now_us)
+        self._turns.peers = self._liveness.renewals.peers = peers = self._backbone.list_peers(
+            now_us
+        )
         relays = self._neighbours.list_relays(now_us)
         relay.set_peers(peers, len(relays), len(relays.keys() - self.grid.repeaters))
         relay.coverage.update_shares(relays if relay.queue.has_parallel_paths() else {})

@@ -12,13 +12,13 @@ from cellmesh.protocol.access.slots import get_slot_grid
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
-from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.sync.expiry_risks import (
     HEARTBEAT_GAIN,
     PARALLEL_PATHS,
     SINGLE_PATH,
     ExpiryRisks,
 )
+from cellmesh.protocol.sync.renewals import Renewals
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 
@@ -36,9 +36,6 @@ EXCEPTION_SIZE_BITS = 5  # Beside the logarithm of the distance to the previous 
 LAG_SIZE_BITS = 3  # Of those. A set in which no exception has a lag omits them.
 HEADER_SIZE_BITS = 28
 MAX_PART_COUNT = 16  # Then a reader hears of each owner about once in a step, whatever it costs.
-# Under a duty cycle limit, a relay renews the evidence that it last sent once that has this age,
-RENEWAL_AGE_STEPS = 6
-RENEWAL_GAIN_STEPS = 4  # and it holds evidence that is so much newer. journal/limited-airtime.md.
 
 
 def _estimate_size_bits(steps: NDArray[np.int64], step: int) -> float:
@@ -87,7 +84,7 @@ class Liveness:
         self.has_parallel_paths = False
         self.risks = ExpiryRisks()
         self._merged_masks: dict[int, int] = {}  # By step: the owners that sets have dated to it.
-        self._sent_steps: NDArray[np.int64] | None = None  # By owner, of the last exact set.
+        self.renewals = Renewals(self._grid.lap_us)
 
     def merge_set(self, item: LivenessSet, now_us: int) -> None:
         masks = self._merged_masks
@@ -145,27 +142,15 @@ class Liveness:
             part_count *= 2
 
     def is_renewal_due(self, now_us: int) -> bool:
-        """Return whether the readers' evidence of an owner is old, and this relay's is far newer.
-
-        The gain makes a renewal cross all further hops as one frame each, and not step by step.
-        """
-        if self._sent_steps is None:
-            return True
-        steps = self._compute_steps(now_us)
         frame_step = (now_us + self._clock.offset_us) // LIVENESS_STEP_US
-        sent_steps = self._sent_steps[: len(steps)]
-        has_gain = np.minimum(steps, frame_step - 1) >= sent_steps + RENEWAL_GAIN_STEPS
-        return bool((has_gain & (sent_steps <= frame_step - RENEWAL_AGE_STEPS)).any())
+        return self.renewals.is_due(self._compute_steps(now_us), frame_step, now_us)
 
     def add_exact_set(self, body: FrameBody, reserved_bits: int, now_us: int) -> bool:
         """Add a set with the age of every owner; return whether it fits."""
         steps, step = self._compute_steps(now_us), body.origin.time_us // LIVENESS_STEP_US - 1
         if not self._add_to_turn(body, _build_set(steps, step, range(len(steps))), reserved_bits):
             return False
-        if self._sent_steps is None:  # Readers count from their boot if they have no evidence.
-            self._sent_steps = np.full(MAX_NODE_COUNT, step)
-        sent_steps = self._sent_steps[: len(steps)]
-        sent_steps[:] = np.where(steps < 0, sent_steps, np.minimum(steps, step))
+        self.renewals.note_sent_set(steps, step + 1, now_us)
         return True
 
     def add_window_set(self, body: FrameBody, now_us: int) -> None:

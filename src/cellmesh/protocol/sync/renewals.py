@@ -1,0 +1,64 @@
+"""When a relay under a duty cycle limit sends the exact age of every owner's evidence.
+
+It does so once the evidence that it last sent of some owner is old, and it holds far newer. The
+next relay then has the same gain, so a renewal crosses each hop as one frame. A lost frame would
+end it there, so a peer's own set serves as its acknowledgement. See journal/limited-airtime.md.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cellmesh.protocol.context import NEVER_US
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+from cellmesh.protocol.wire.frames import LivenessSet
+
+RENEWAL_AGE_STEPS = 6
+RENEWAL_GAIN_STEPS = 4
+MAX_RETRY_COUNT = 2
+RETRY_LAPS = 2  # A peer with airtime has sent its set by then.
+
+Steps = NDArray[np.int64]  # By owner: the step of its evidence, or -1.
+
+
+def _has_gain(steps: Steps, known_steps: Steps, frame_step: int) -> bool:
+    known_steps = known_steps[: len(steps)]
+    has_gain = np.minimum(steps, frame_step - 1) >= known_steps + RENEWAL_GAIN_STEPS
+    return bool((has_gain & (known_steps <= frame_step - RENEWAL_AGE_STEPS)).any())
+
+
+class Renewals:
+    def __init__(self, lap_us: int) -> None:
+        self._retry_interval_us = RETRY_LAPS * lap_us
+        self._sent_steps: Steps | None = None
+        self._heard_steps: dict[int, Steps] = {}  # By repeater: what its sets have had.
+        self._retry_us = NEVER_US
+        self._retry_count = 0
+        self.peers: set[int] = set()
+
+    def is_due(self, steps: Steps, frame_step: int, now_us: int) -> bool:
+        if self._sent_steps is None or _has_gain(steps, self._sent_steps, frame_step):
+            return True
+        return now_us >= self._retry_us and any(
+            _has_gain(steps, self._heard_steps[peer], frame_step)
+            for peer in self.peers & self._heard_steps.keys()
+        )
+
+    def note_sent_set(self, steps: Steps, frame_step: int, now_us: int) -> None:
+        if self._sent_steps is None:  # Readers count from their boot if they have no evidence.
+            self._sent_steps = np.full(MAX_NODE_COUNT, frame_step - 1)
+        is_first = _has_gain(steps, self._sent_steps, frame_step)
+        self._retry_count = 0 if is_first else self._retry_count + 1
+        has_retry = self._retry_count < MAX_RETRY_COUNT
+        self._retry_us = now_us + self._retry_interval_us if has_retry else NEVER_US
+        sent_steps = self._sent_steps[: len(steps)]
+        sent_steps[:] = np.where(steps < 0, sent_steps, np.minimum(steps, frame_step - 1))
+
+    def note_heard_set(self, sender: int, item: LivenessSet) -> None:
+        """Take a repeater's set. A radio seldom has the airtime to acknowledge a renewal."""
+        if sender not in self._heard_steps:  # It counts an omitted owner from about then.
+            self._heard_steps[sender] = np.full(MAX_NODE_COUNT, item.step)
+        steps = np.full(MAX_NODE_COUNT, -1)
+        steps[item.span.start : item.span.stop] = item.step
+        for address, lag in item.exceptions:
+            steps[address] = item.step - lag if lag else -1
+        self._heard_steps[sender] = np.where(steps < 0, self._heard_steps[sender], steps)
