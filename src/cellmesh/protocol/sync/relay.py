@@ -29,7 +29,7 @@ from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame
 from cellmesh.protocol.sync.index import list_topics
 from cellmesh.protocol.sync.liveness import Liveness
-from cellmesh.protocol.sync.queue import FRESH_ROUNDS, URGENT_EXPOSURE, GossipQueue, QueuedItem
+from cellmesh.protocol.sync.queue import FRESH_ROUNDS, URGENT_EXPOSURE, GossipQueue, QueuedItem, sort_messages
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
 from cellmesh.protocol.sync.summaries import RECENT_AGE_US
@@ -128,12 +128,9 @@ class Relay:
         is_returned = (
             session_id != last_session_id or now_us > heard_us + self._state.presence.catch_up_us
         )
-        self.note_reader(sender, is_returned, now_us)
-
-    def note_reader(self, address: int, is_returned: bool, now_us: int) -> None:
         if is_returned:
             self.rows.note_returned_reader(now_us)
-        if (member := self._state.directory.get_member(address)) is None:
+        if (member := self._state.directory.get_member(sender)) is None:
             return
         for topic in map_recipient_names(self._context.network, member):
             self._topics_us[topic] = now_us
@@ -237,6 +234,7 @@ class Relay:
         fresh_items = fresh_items[: len(fresh_items) - len(repeats)]
         # No other node can supply this relay's own backlog.
         fresh_items += [item for item in answers if item.record.key in self._state.unacknowledged]
+        fresh_items = sort_messages(fresh_items)  # A later one would only make its readers request.
         answers = [item for item in answers if item.record.key not in self._state.unacknowledged]
         sizes_bits = self._list_message_sizes(body, fresh_items + answers)
         self._liveness.add_set(body, now_us, sum(sizes_bits))
