@@ -1,46 +1,212 @@
-"""Split the wall time of a run on processes by phase, and the rounds' time by their node count."""
+"""Show where the wall time of a run on processes goes. Linux only.
+
+It runs the scenario as `cellmesh run` does, with timestamps around each grant in the channel
+process and in the node process, and around each worker of the history conversion and the checker.
+"""
 
 import argparse
 import contextlib
+import mmap
+import resource
 import tempfile
 import time
-from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 from unittest.mock import patch
 
+import numpy as np
+
+from cellmesh.analysis import parallel
+from cellmesh.analysis.history.recorder import NodeRecorder
 from cellmesh.cli.scenario_options import load_edited_scenario
+from cellmesh.simulation import runner
 from cellmesh.simulation.messages import Grant, Report
 from cellmesh.simulation.process_pool import ProcessPool
-from cellmesh.simulation.runner import ProcessMode, count_usable_cores, run_scenario
 from cellmesh.simulation.scheduler import Scheduler
 from cellmesh.simulation.setup import RunSetup
+from cellmesh.simulation.worker import NodeWorker
+from cellmesh.storage.sqlite import SqliteStore
 
-MAX_NODE_COUNTS = (1, 7, 31, 127, 100_000)  # Of each class of rounds.
+read_clock_s = time.perf_counter  # On Linux, all processes share its origin.
+GRANT_FIELDS = ("start_s", "end_s", "cpu_s", "disk_s", "reception_count", "sends")
+ROUND_CLASSES = {"1 node": 1, "2-31": 31, "32-127": 127, "128 or more": 100_000}
+PERCENTILES = (50, 90, 100)
 
 
-@contextlib.contextmanager
-def measure_rounds() -> Iterator[dict[int, Counter[str]]]:
-    """Yield the totals of all `ProcessPool` rounds, by their entry in `MAX_NODE_COUNTS`."""
-    totals: dict[int, Counter[str]] = defaultdict(Counter)
+def create_shared_array(*shape: int) -> np.ndarray:
+    return np.frombuffer(mmap.mmap(-1, 8 * int(np.prod(shape)))).reshape(shape)
 
-    def run_nodes(
-        pool: ProcessPool, nodes: list[int], grants: list[Grant]
-    ) -> Iterator[tuple[int, Report]]:
-        start_s, start_cpu_s = time.perf_counter(), time.thread_time()
-        pool.send_grants(nodes, grants)
-        sent_s = time.perf_counter()
-        yield from pool.receive_reports(nodes)
-        totals[next(count for count in MAX_NODE_COUNTS if len(nodes) <= count)].update(
-            rounds=1,
-            grants=len(nodes),
-            send_ms=1000 * (sent_s - start_s),
-            receive_ms=1000 * (time.perf_counter() - sent_s),
-            channel_cpu_ms=1000 * (time.thread_time() - start_cpu_s),
+
+def format_figures(values: Any, scale: float = 1, digit_count: int = 1) -> str:
+    return " / ".join(f"{value * scale:.{digit_count}f}" for value in values)
+
+
+class Probe:
+    """Node processes and workers write into shared memory, which the channel process reads."""
+
+    def __init__(self, node_count: int) -> None:
+        self.start_s = read_clock_s()
+        self.ready_s = create_shared_array(node_count)
+        self.last_grants = create_shared_array(node_count, len(GRANT_FIELDS))
+        self.worker_ends_s = create_shared_array(16, 1024)  # By parallel map and first item.
+        self.map_starts_s: list[float] = []
+        self.marks_s: dict[str, float] = {}
+        self.rounds: list[tuple[float, float, float, list[int], np.ndarray]] = []
+        self.node_usage = np.zeros(3)  # Seconds in user mode, in the kernel, and in a run queue.
+        self.channel_usage = resource.getrusage(resource.RUSAGE_SELF)
+        self._disk_s = 0.0
+
+    @contextlib.contextmanager
+    def install(self) -> Iterator[None]:
+        wrappers = (
+            (NodeWorker, "__init__", self._time_start),
+            (NodeWorker, "run", self._time_grant),
+            (SqliteStore, "_commit", self._time_disk),
+            (NodeRecorder, "flush", self._time_disk),
+            (ProcessPool, "run_nodes", self._time_round),
+            (ProcessPool, "close", self._time_close),
+            (runner, "write_history", self._time_history),
+            (parallel, "_serve_items", self._time_worker),
+            (parallel.multiprocessing, "get_context", self._count_map),
         )
+        with contextlib.ExitStack() as stack:
+            for owner, name, wrapper in wrappers:
+                replacement = _wrap_function(getattr(owner, name), wrapper)
+                stack.enter_context(patch.object(owner, name, replacement))
+            yield
 
-    with patch.object(ProcessPool, "run_nodes", run_nodes):
-        yield totals
+    def note_progress(self, scheduler: Scheduler) -> None:
+        if "start" not in self.marks_s:
+            self.marks_s["start"] = read_clock_s()
+            self.channel_usage = resource.getrusage(resource.RUSAGE_SELF)
+
+    def _time_start(self, initialize: Callable, worker: NodeWorker, *arguments: Any) -> None:
+        initialize(worker, *arguments)
+        self.ready_s[worker.host.provisioning.member.address] = read_clock_s()
+
+    def _time_grant(self, run: Callable, worker: NodeWorker, grant: Grant) -> Report:
+        self._disk_s, start_s, start_cpu_s = 0, read_clock_s(), time.thread_time()
+        report = run(worker, grant)
+        cpu_s = time.thread_time() - start_cpu_s
+        sends = any(request[2] for request in report.radio_requests)
+        row = (start_s, read_clock_s(), cpu_s, self._disk_s, len(grant.receptions), sends)
+        self.last_grants[worker.host.provisioning.member.address] = row
+        return report
+
+    def _time_disk(self, write: Callable, *arguments: Any) -> None:
+        start_s = read_clock_s()
+        write(*arguments)
+        self._disk_s += read_clock_s() - start_s
+
+    def _time_round(
+        self, _: Callable, pool: ProcessPool, nodes: list[int], grants: list[Grant]
+    ) -> Iterator[tuple[int, Report]]:
+        start_s = read_clock_s()
+        pool.send_grants(nodes, grants)
+        sent_s = read_clock_s()
+        yield from pool.receive_reports(nodes)
+        self.rounds.append((start_s, sent_s, read_clock_s(), nodes, self.last_grants[nodes]))
+
+    def _time_close(self, close: Callable, pool: ProcessPool, *arguments: Any) -> None:
+        self.marks_s["simulate"] = read_clock_s()
+        usage = resource.getrusage(resource.RUSAGE_SELF)
+        self.channel_cpu_s = [usage[index] - self.channel_usage[index] for index in (0, 1)]
+        for process_id in pool.process_ids.values():
+            schedule = Path(f"/proc/{process_id}/schedstat")
+            self.node_usage[2] += int(schedule.read_text().split()[1]) / 1e9
+        close(pool, *arguments)
+        self.node_usage[:2] = resource.getrusage(resource.RUSAGE_CHILDREN)[:2]
+
+    def _time_history(self, write_history: Callable, *arguments: Any) -> None:
+        write_history(*arguments)
+        self.marks_s["finalize"] = read_clock_s()
+
+    def _count_map(self, get_context: Callable, *arguments: Any) -> Any:
+        self.map_starts_s.append(read_clock_s())
+        return get_context(*arguments)
+
+    def _time_worker(self, serve: Callable, function: Callable, items: Any, *pipe: Any) -> None:
+        def call_function(item: Any) -> Any:
+            result = function(item)
+            index = items[0][0] if isinstance(items[0], range) else items[0]
+            self.worker_ends_s[len(self.map_starts_s) - 1, index] = read_clock_s()
+            return result
+
+        serve(call_function, items, *pipe)
+
+
+def _wrap_function(function: Callable, wrapper: Callable) -> Callable:
+    return lambda *arguments: wrapper(function, *arguments)
+
+
+def print_phases(probe: Probe) -> None:
+    print("Phase: begins, 50% / 90% / last process finished, ends (s)")
+    last_grants_s = probe.last_grants[:, GRANT_FIELDS.index("end_s")]
+    begin_s = probe.start_s
+    for phase, end_s in probe.marks_s.items():
+        groups = {"start": [probe.ready_s], "simulate": [last_grants_s]}.get(phase) or [
+            ends_s[ends_s > 0]
+            for start_s, ends_s in zip(probe.map_starts_s, probe.worker_ends_s, strict=False)
+            if begin_s <= start_s < end_s
+        ]
+        finishes = "; ".join(
+            f"{len(times_s)}: {format_figures(np.percentile(times_s - probe.start_s, PERCENTILES))}"
+            for times_s in groups
+        )
+        print(f" {phase}: {begin_s - probe.start_s:.1f}, {finishes}, {end_s - probe.start_s:.1f}")
+        begin_s = end_s
+
+
+def print_rounds(probe: Probe, core_count: int) -> None:
+    totals: dict[str, np.ndarray] = defaultdict(lambda: np.zeros(8))
+    tails_s: dict[str, float] = defaultdict(float)
+    critical_path_s = 0.0
+    for start_s, sent_s, end_s, nodes, grants in probe.rounds:
+        starts_s, ends_s, cpu_s, _, _, sends = grants.T
+        finishes_s = np.percentile(ends_s - start_s, PERCENTILES, method="inverted_cdf")
+        least_s = max(cpu_s.max(), cpu_s.sum() / core_count)
+        critical_path_s += least_s
+        name = next(name for name, count in ROUND_CLASSES.items() if len(nodes) <= count)
+        totals[name] += (1, len(nodes), sent_s - start_s, *finishes_s, end_s - start_s, least_s)
+        last = ends_s.argmax()
+        tails_s["waiting for its grant or a core"] += starts_s[last] - start_s
+        tails_s["computing, sends a frame" if sends[last] else "computing, other"] += cpu_s[last]
+        tails_s["preempted or blocked"] += ends_s[last] - starts_s[last] - cpu_s[last]
+        tails_s["its report unread"] += end_s - ends_s[last]
+    print("Rounds: count, grants; summed s to all sent, 50% / 90% / last node, end; limit")
+    for name in filter(totals.__contains__, ROUND_CLASSES):
+        count, grant_count, sent_s, *finishes_s, end_s, least_s = totals[name]
+        print(
+            f" {name}: {count:.0f}, {grant_count:.0f}; {sent_s:.1f}, "
+            f"{format_figures(finishes_s)}, {end_s:.1f}; {least_s:.1f}"
+        )
+    print("Last node of a round (s):", ", ".join(f"{k} {v:.1f}" for k, v in tails_s.items()))
+    print(f"Critical path, max(slowest node, all nodes / cores) by round: {critical_path_s:.1f} s")
+
+
+def print_usage(probe: Probe, core_count: int) -> None:
+    grants = np.concatenate([each[4] for each in probe.rounds])
+    durations_s = [end_s - start_s for start_s, _, end_s, _, _ in probe.rounds]
+    for name, values_s in (("Round", durations_s), ("Grant", grants[:, 1] - grants[:, 0])):
+        figures = format_figures(np.percentile(values_s, (50, 99, 100)), 1000, 2)
+        print(f"{name} p50 / p99 / max: {figures} ms")
+    _, _, cpu_s, disk_s, reception_count, _ = grants.sum(axis=0)
+    simulate_s = probe.marks_s["simulate"] - probe.marks_s["start"]
+    user_s, system_s, queued_s = probe.node_usage
+    print(
+        f"Nodes (core-s of {simulate_s * core_count:.0f}): computing {cpu_s - disk_s:.0f}, "
+        f"disk {disk_s:.0f}, sockets and wake-ups {user_s + system_s - cpu_s:.0f}; "
+        f"in the kernel {system_s:.0f}; runnable without a core {queued_s:.0f}; "
+        f"{reception_count:.0f} receptions"
+    )
+    send_s = sum(sent_s - start_s for start_s, sent_s, *_ in probe.rounds)
+    print(
+        f"Channel (s of {simulate_s:.1f}): between rounds {simulate_s - sum(durations_s):.1f}, "
+        f"sending {send_s:.1f}, reading and waiting {sum(durations_s) - send_s:.1f}; "
+        f"CPU user / kernel {format_figures(probe.channel_cpu_s)}"
+    )
 
 
 def main() -> None:
@@ -48,37 +214,28 @@ def main() -> None:
     parser.add_argument("scenario", nargs="?", default="millbrook")
     parser.add_argument("--duration", type=float)
     arguments = parser.parse_args()
-    start_s = time.perf_counter()
+    start_s, core_count = read_clock_s(), runner.count_usable_cores()
     scenario = load_edited_scenario(arguments.scenario, None, (), arguments.duration)
-    progress_times_s = []
-
-    def record_progress(scheduler: Scheduler) -> None:
-        progress_times_s.append(time.perf_counter())
-
-    with tempfile.TemporaryDirectory() as directory, measure_rounds() as totals:
-        run_scenario(
+    probe = Probe(len(scenario.nodes))
+    probe.start_s = start_s
+    with tempfile.TemporaryDirectory() as directory, probe.install():
+        result = runner.run_scenario(
             RunSetup(scenario),
             Path(directory),
-            process_mode=ProcessMode(),
-            job_count=count_usable_cores(),
-            report_progress=record_progress,
+            process_mode=runner.ProcessMode(),
+            job_count=core_count,
+            report_progress=probe.note_progress,
         )
-        end_s = time.perf_counter()
-    simulated_s = scenario.settings.end_s
-    print("Per simulated second:")
-    for max_count, total in sorted(totals.items()):
-        figures = ", ".join(f"{name}={value / simulated_s:.2f}" for name, value in total.items())
-        print(f"up to {max_count} nodes: {figures}")
-    rounds_s = sum(total["send_ms"] + total["receive_ms"] for total in totals.values()) / 1000
-    durations_s = {
-        "start-up": progress_times_s[0] - start_s,
-        "rounds": rounds_s,
-        "medium, workload and scheduler": progress_times_s[-1] - progress_times_s[0] - rounds_s,
-        "history and checker": end_s - progress_times_s[-1],
-        "total": end_s - start_s,
-    }
-    for name, duration_s in durations_s.items():
-        print(f"{name}: {1000 * duration_s / simulated_s:.2f} ms")
+        probe.marks_s["check"] = read_clock_s()
+    print_phases(probe)
+    print_rounds(probe, core_count)
+    print_usage(probe, core_count)
+    wall_time_s = probe.marks_s["check"] - start_s
+    print(
+        f"{wall_time_s:.1f} s on {core_count} cores, history_sha256="
+        f"{result.summary['history_sha256'][:12]}, "
+        f"{scenario.settings.end_s / wall_time_s:.1f} times real time"
+    )
 
 
 if __name__ == "__main__":
