@@ -16,6 +16,7 @@ import msgspec
 
 from cellmesh.analysis.history.recorder import ChunkSink, NodeRecorder, create_part_sink
 from cellmesh.protocol.provisioning import Provisioning
+from cellmesh.simulation.batched_store import BatchedStore
 from cellmesh.simulation.forking import (
     describe_exit_status,
     disable_wakeup_preemption,
@@ -28,7 +29,6 @@ from cellmesh.simulation.messages import Grant, Report
 from cellmesh.simulation.scheduler import SimulationError
 from cellmesh.simulation.transport import RECEIVE_SIZE_BYTES, SIZE_STRUCT
 from cellmesh.simulation.worker import NodeWorker, WorkerSettings
-from cellmesh.storage.sqlite import SqliteStore
 
 DATABASES_DIRECTORY_NAME = "nodes"
 DEFAULT_NODE_TIMEOUT_S = 60.0
@@ -64,8 +64,7 @@ def _serve_grants(
     """The node process. It ends when the scheduler closes the socket."""
     disable_wakeup_preemption()
     database_directory = output_directory / DATABASES_DIRECTORY_NAME
-    # Power loss is simulated above SQLite, so a real fsync would cost time and change nothing.
-    store = SqliteStore(database_directory / str(provisioning.member.address), use_fsync=False)
+    store = BatchedStore(database_directory / str(provisioning.member.address))
     recorder = NodeRecorder(sink)
     worker = NodeWorker(settings, provisioning, store, recorder)
     # Linux also wakes a process in `recv` when its peer reads the last report, which would cost
