@@ -8,9 +8,10 @@ import argparse
 import contextlib
 import mmap
 import resource
+import struct
 import tempfile
 import time
-from collections import defaultdict
+from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -22,6 +23,7 @@ from cellmesh.analysis import parallel
 from cellmesh.analysis.history.recorder import NodeRecorder
 from cellmesh.cli.scenario_options import load_edited_scenario
 from cellmesh.simulation import runner
+from cellmesh.simulation.forking import count_usable_cores
 from cellmesh.simulation.messages import Grant, Report
 from cellmesh.simulation.process_pool import ProcessPool
 from cellmesh.simulation.scheduler import Scheduler
@@ -30,8 +32,9 @@ from cellmesh.simulation.worker import NodeWorker
 from cellmesh.storage.sqlite import SqliteStore
 
 read_clock_s = time.perf_counter  # On Linux, all processes share its origin.
-GRANT_FIELDS = ("start_s", "end_s", "cpu_s", "disk_s", "reception_count", "sends")
-ROUND_CLASSES = {"1 node": 1, "2-31": 31, "32-127": 127, "128 or more": 100_000}
+GRANT_FIELDS = ("start_s", "end_s", "cpu_s", "disk_s", "reception_count", "sent_size_bytes")
+GRANT_STRUCT = struct.Struct(f"{len(GRANT_FIELDS)}d")
+MIN_LONG_FRAME_SIZE_BYTES = 64
 PERCENTILES = (50, 90, 100)
 
 
@@ -53,7 +56,10 @@ class Probe:
         self.worker_ends_s = create_shared_array(16, 1024)  # By parallel map and first item.
         self.map_starts_s: list[float] = []
         self.marks_s: dict[str, float] = {}
-        self.rounds: list[tuple[float, float, float, list[int], np.ndarray]] = []
+        self.grant_log = bytearray()
+        self.windows: list[tuple[float, ...]] = []  # Start, end, and the earliest node's grant.
+        self.send_s = 0.0
+        self._grant_bytes = self.last_grants.data.cast("B")
         self.node_usage = np.zeros(3)  # Seconds in user mode, in the kernel, and in a run queue.
         self.channel_usage = resource.getrusage(resource.RUSAGE_SELF)
         self._disk_s = 0.0
@@ -65,7 +71,8 @@ class Probe:
             (NodeWorker, "run", self._time_grant),
             (SqliteStore, "_commit", self._time_disk),
             (NodeRecorder, "flush", self._time_disk),
-            (ProcessPool, "run_nodes", self._time_round),
+            (ProcessPool, "run_nodes", self._time_exchange),
+            (Scheduler, "_run_window", self._time_window),
             (ProcessPool, "close", self._time_close),
             (runner, "write_history", self._time_history),
             (parallel, "_serve_items", self._time_worker),
@@ -90,9 +97,12 @@ class Probe:
         self._disk_s, start_s, start_cpu_s = 0, read_clock_s(), time.thread_time()
         report = run(worker, grant)
         cpu_s = time.thread_time() - start_cpu_s
-        sends = any(request[2] for request in report.radio_requests)
-        row = (start_s, read_clock_s(), cpu_s, self._disk_s, len(grant.receptions), sends)
-        self.last_grants[worker.host.provisioning.member.address] = row
+        sent_size_bytes = sum(len(each[2].payload) for each in report.radio_requests if each[2])
+        GRANT_STRUCT.pack_into(
+            self._grant_bytes,
+            worker.host.provisioning.member.address * GRANT_STRUCT.size,
+            *(start_s, read_clock_s(), cpu_s, self._disk_s, len(grant.receptions), sent_size_bytes),
+        )
         return report
 
     def _time_disk(self, write: Callable, *arguments: Any) -> None:
@@ -100,14 +110,19 @@ class Probe:
         write(*arguments)
         self._disk_s += read_clock_s() - start_s
 
-    def _time_round(
-        self, _: Callable, pool: ProcessPool, nodes: list[int], grants: list[Grant]
-    ) -> Iterator[tuple[int, Report]]:
-        start_s = read_clock_s()
-        pool.send_grants(nodes, grants)
-        sent_s = read_clock_s()
-        yield from pool.receive_reports(nodes)
-        self.rounds.append((start_s, sent_s, read_clock_s(), nodes, self.last_grants[nodes]))
+    def _time_exchange(self, run_nodes: Callable, *arguments: Any) -> Iterator[tuple[int, Report]]:
+        start_s, size = read_clock_s(), GRANT_STRUCT.size
+        reports = run_nodes(*arguments)
+        self.send_s += read_clock_s() - start_s
+        for node, report in reports:
+            self.grant_log += self._grant_bytes[node * size : (node + 1) * size]
+            yield node, report
+
+    def _time_window(self, run_window: Callable, scheduler: Scheduler, horizon_us: int) -> None:
+        start_s, offset = read_clock_s(), int(scheduler._wake_us.argmin()) * GRANT_STRUCT.size
+        run_window(scheduler, horizon_us)
+        grant = GRANT_STRUCT.unpack_from(self._grant_bytes, offset)
+        self.windows.append((start_s, read_clock_s(), *grant))
 
     def _time_close(self, close: Callable, pool: ProcessPool, *arguments: Any) -> None:
         self.marks_s["simulate"] = read_clock_s()
@@ -159,37 +174,22 @@ def print_phases(probe: Probe) -> None:
         begin_s = end_s
 
 
-def print_rounds(probe: Probe, core_count: int) -> None:
-    totals: dict[str, np.ndarray] = defaultdict(lambda: np.zeros(8))
-    tails_s: dict[str, float] = defaultdict(float)
-    critical_path_s = 0.0
-    for start_s, sent_s, end_s, nodes, grants in probe.rounds:
-        starts_s, ends_s, cpu_s, _, _, sends = grants.T
-        finishes_s = np.percentile(ends_s - start_s, PERCENTILES, method="inverted_cdf")
-        least_s = max(cpu_s.max(), cpu_s.sum() / core_count)
-        critical_path_s += least_s
-        name = next(name for name, count in ROUND_CLASSES.items() if len(nodes) <= count)
-        totals[name] += (1, len(nodes), sent_s - start_s, *finishes_s, end_s - start_s, least_s)
-        last = ends_s.argmax()
-        tails_s["waiting for its grant or a core"] += starts_s[last] - start_s
-        tails_s["computing, sends a frame" if sends[last] else "computing, other"] += cpu_s[last]
-        tails_s["preempted or blocked"] += ends_s[last] - starts_s[last] - cpu_s[last]
-        tails_s["its report unread"] += end_s - ends_s[last]
-    print("Rounds: count, grants; summed s to all sent, 50% / 90% / last node, end; limit")
-    for name in filter(totals.__contains__, ROUND_CLASSES):
-        count, grant_count, sent_s, *finishes_s, end_s, least_s = totals[name]
-        print(
-            f" {name}: {count:.0f}, {grant_count:.0f}; {sent_s:.1f}, "
-            f"{format_figures(finishes_s)}, {end_s:.1f}; {least_s:.1f}"
-        )
-    print("Last node of a round (s):", ", ".join(f"{k} {v:.1f}" for k, v in tails_s.items()))
-    print(f"Critical path, max(slowest node, all nodes / cores) by round: {critical_path_s:.1f} s")
+def print_windows(probe: Probe) -> None:
+    totals_s: Counter[str] = Counter()
+    for start_s, end_s, node_start_s, node_end_s, *_, sent_size_bytes in probe.windows:
+        node_start_s, node_end_s = max(start_s, node_start_s), max(start_s, node_end_s)
+        work = "a long frame" if sent_size_bytes >= MIN_LONG_FRAME_SIZE_BYTES else "a short frame"
+        totals_s["waits for its grant or a core"] += node_start_s - start_s
+        totals_s[f"computes {work if sent_size_bytes else 'no frame'}"] += node_end_s - node_start_s
+        totals_s["has an unread report"] += end_s - node_end_s
+    figures = ", ".join(f"{name} {total_s:.1f}" for name, total_s in sorted(totals_s.items()))
+    print(f"The earliest node of {len(probe.windows)} windows (s): {figures}")
 
 
 def print_usage(probe: Probe, core_count: int) -> None:
-    grants = np.concatenate([each[4] for each in probe.rounds])
-    durations_s = [end_s - start_s for start_s, _, end_s, _, _ in probe.rounds]
-    for name, values_s in (("Round", durations_s), ("Grant", grants[:, 1] - grants[:, 0])):
+    grants = np.frombuffer(probe.grant_log).reshape(-1, len(GRANT_FIELDS))
+    durations_s = [end_s - start_s for start_s, end_s, *_ in probe.windows]
+    for name, values_s in (("Window", durations_s), ("Grant", grants[:, 1] - grants[:, 0])):
         figures = format_figures(np.percentile(values_s, (50, 99, 100)), 1000, 2)
         print(f"{name} p50 / p99 / max: {figures} ms")
     _, _, cpu_s, disk_s, reception_count, _ = grants.sum(axis=0)
@@ -199,11 +199,11 @@ def print_usage(probe: Probe, core_count: int) -> None:
         f"Nodes (core-s of {simulate_s * core_count:.0f}): computing {cpu_s - disk_s:.0f}, "
         f"disk {disk_s:.0f}, sockets and wake-ups {user_s + system_s - cpu_s:.0f}; "
         f"in the kernel {system_s:.0f}; runnable without a core {queued_s:.0f}; "
-        f"{reception_count:.0f} receptions"
+        f"{reception_count:.0f} receptions in {len(grants)} grants"
     )
-    send_s = sum(sent_s - start_s for start_s, sent_s, *_ in probe.rounds)
+    send_s = probe.send_s
     print(
-        f"Channel (s of {simulate_s:.1f}): between rounds {simulate_s - sum(durations_s):.1f}, "
+        f"Channel (s of {simulate_s:.1f}): between windows {simulate_s - sum(durations_s):.1f}, "
         f"sending {send_s:.1f}, reading and waiting {sum(durations_s) - send_s:.1f}; "
         f"CPU user / kernel {format_figures(probe.channel_cpu_s)}"
     )
@@ -214,7 +214,7 @@ def main() -> None:
     parser.add_argument("scenario", nargs="?", default="millbrook")
     parser.add_argument("--duration", type=float)
     arguments = parser.parse_args()
-    start_s, core_count = read_clock_s(), runner.count_usable_cores()
+    start_s, core_count = read_clock_s(), count_usable_cores()
     scenario = load_edited_scenario(arguments.scenario, None, (), arguments.duration)
     probe = Probe(len(scenario.nodes))
     probe.start_s = start_s
@@ -228,7 +228,7 @@ def main() -> None:
         )
         probe.marks_s["check"] = read_clock_s()
     print_phases(probe)
-    print_rounds(probe, core_count)
+    print_windows(probe)
     print_usage(probe, core_count)
     wall_time_s = probe.marks_s["check"] - start_s
     print(

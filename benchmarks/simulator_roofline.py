@@ -105,7 +105,7 @@ def count_work(setup: RunSetup, output_directory: Path) -> dict[str, int]:
     counts = {}
 
     def read_counters(scheduler: Scheduler) -> None:
-        counts.update(grants=scheduler.grant_count, rounds=scheduler.round_count)
+        counts.update(grants=scheduler.grant_count, windows=scheduler.window_count)
 
     run_scenario(setup, output_directory, report_progress=read_counters)
     for table in ("frames", "receptions"):
@@ -134,7 +134,7 @@ def main() -> None:
             ("syncs", "SQLite commit", measure_sync_us(directory / "plain", False)),
             ("syncs", "SQLite commit with fsync", measure_sync_us(directory / "synced", True)),
             ("grants", "concurrent round trip", concurrent_us),
-            ("rounds", "lone round trip", lone_us),
+            ("windows", "lone round trip", lone_us),
         ]
         counts = count_work(RunSetup(scenario), directory / "run")
     end_s = scenario.settings.end_s

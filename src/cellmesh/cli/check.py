@@ -28,7 +28,7 @@ def check_command(context: click.Context, output_directory: Path, job_count: int
     """
     from cellmesh.analysis.checker import check_run
     from cellmesh.analysis.summary_table import print_result
-    from cellmesh.simulation.runner import count_usable_cores
+    from cellmesh.simulation.forking import count_usable_cores
 
     try:
         result = check_run(output_directory, job_count or count_usable_cores())

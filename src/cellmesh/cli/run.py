@@ -94,7 +94,8 @@ def run_command(
     """
     started_at = time.monotonic()
     from cellmesh.scenario.scaling import scale_messages, scale_radios
-    from cellmesh.simulation.runner import ProcessMode, count_usable_cores, run_scenario
+    from cellmesh.simulation.forking import count_usable_cores
+    from cellmesh.simulation.runner import ProcessMode, run_scenario
     from cellmesh.simulation.setup import RunSetup
 
     if (listen_address is None) != (host_count is None):

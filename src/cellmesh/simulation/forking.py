@@ -23,6 +23,10 @@ _FILLER_SIZE_BYTES = 1 << 20  # For each size class. Loading `thousand` leaves u
 _libc = ctypes.CDLL(None)
 
 
+def count_usable_cores() -> int:
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
 def raise_open_file_limit(descriptor_count: int) -> None:
     """Allow this process `descriptor_count` descriptors beyond its ordinary needs."""
     required_count = descriptor_count + RESERVED_DESCRIPTOR_COUNT

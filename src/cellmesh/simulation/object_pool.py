@@ -9,6 +9,8 @@ from cellmesh.simulation.worker import NodeWorker
 
 
 class ObjectPool:
+    concurrency = 0
+
     def __init__(self, workers: Sequence[NodeWorker]) -> None:
         self.workers = workers
 

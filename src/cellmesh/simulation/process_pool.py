@@ -18,6 +18,7 @@ from cellmesh.analysis.history.recorder import ChunkSink, NodeRecorder, create_p
 from cellmesh.protocol.provisioning import Provisioning
 from cellmesh.simulation.batched_store import BatchedStore
 from cellmesh.simulation.forking import (
+    count_usable_cores,
     describe_exit_status,
     disable_wakeup_preemption,
     fill_heap_gaps,
@@ -32,6 +33,7 @@ from cellmesh.simulation.worker import NodeWorker, WorkerSettings
 
 DATABASES_DIRECTORY_NAME = "nodes"
 DEFAULT_NODE_TIMEOUT_S = 60.0
+EARLY_GRANT_CORE_SHARE = 0.8  # The rest is for the scheduler and the nodes that become due.
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode_grant = msgspec.msgpack.Decoder(Grant).decode
@@ -101,6 +103,9 @@ class ProcessPool:
         self._node_timeout_s = node_timeout_s
         self._names = {item.member.address: item.member.name for item in provisionings}
         self._streams: dict[int, socket.socket] = {}
+        self._running_nodes: dict[int, int] = {}  # By descriptor, oldest grant first.
+        self._poller = select.poll()
+        self.concurrency = int(count_usable_cores() * EARLY_GRANT_CORE_SHARE)
         self.process_ids: dict[int, int] = {}
         self._heap_filler = fill_heap_gaps()
         try:
@@ -111,27 +116,14 @@ class ProcessPool:
             raise
 
     def run_nodes(self, nodes: list[int], grants: list[Grant]) -> Iterator[tuple[int, Report]]:
-        self.send_grants(nodes, grants)
-        return self.receive_reports(nodes)
+        self._send_grants(nodes, grants)
+        return self._receive_reports()
 
-    def send_grants(self, nodes: list[int], grants: list[Grant]) -> None:
-        streams = self._streams
-        for node, grant in zip(nodes, grants, strict=True):
-            try:
-                _send_message(streams[node], grant)
-            except OSError as error:
-                raise self._drop_node(node, error) from error
-
-    def receive_reports(self, nodes: list[int]) -> Iterator[tuple[int, Report]]:
-        streams = self._streams
-        for node in nodes:
-            try:
-                reply = _decode_reply(_receive_message(streams[node]))
-            except OSError as error:
-                raise self._drop_node(node, error) from error
-            if isinstance(reply, str):
-                raise SimulationError(f"node {self._names[node]!r} failed: {reply}")
-            yield node, reply
+    def run_round(self, nodes: list[int], grants: list[Grant]) -> Iterator[tuple[int, Report]]:
+        """Like `run_nodes`, but return the reports of all nodes."""
+        self._send_grants(nodes, grants)
+        while self._running_nodes:
+            yield from self._receive_reports()
 
     def close(self, timeout_s: float | None = None) -> None:
         """Let the nodes write the rest of their history. Raise if one of them does not."""
@@ -167,6 +159,30 @@ class ProcessPool:
                     f"cannot start more than {len(self.process_ids)} node processes: "
                     f"{error.strerror}; raise `ulimit -u`, or use --in-process"
                 ) from error
+
+    def _send_grants(self, nodes: list[int], grants: list[Grant]) -> None:
+        for node, grant in zip(nodes, grants, strict=True):
+            stream = self._streams[node]
+            try:
+                _send_message(stream, grant)
+            except OSError as error:
+                raise self._drop_node(node, error) from error
+            self._running_nodes[descriptor := stream.fileno()] = node
+            self._poller.register(descriptor, select.POLLIN)
+
+    def _receive_reports(self) -> Iterator[tuple[int, Report]]:
+        if not (events := self._poller.poll(1000 * self._node_timeout_s)):
+            raise self._drop_node(next(iter(self._running_nodes.values())), TimeoutError())
+        for descriptor, _ in events:
+            self._poller.unregister(descriptor)
+            node = self._running_nodes.pop(descriptor)
+            try:
+                reply = _decode_reply(_receive_message(self._streams[node]))
+            except OSError as error:
+                raise self._drop_node(node, error) from error
+            if isinstance(reply, str):
+                raise SimulationError(f"node {self._names[node]!r} failed: {reply}")
+            yield node, reply
 
     def _wait_for_exit(self, node: int, deadline_s: float) -> SimulationError | None:
         stream = self._streams[node]

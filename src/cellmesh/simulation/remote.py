@@ -118,6 +118,8 @@ class RemoteHost:
 class DistributedPool:
     """This machine's nodes and those of `hosts`. The hosts work while this machine does."""
 
+    concurrency = 0  # An early grant would cost a network round trip.
+
     def __init__(self, local_pool: ProcessPool, hosts: Sequence[RemoteHost]) -> None:
         self._local_pool = local_pool
         self._host_by_node = {node: host for host in hosts for node in host.nodes}
@@ -132,7 +134,7 @@ class DistributedPool:
         hosts = [host for host in rounds if host is not None]
         for host in hosts:
             host.send_grants(rounds[host].nodes, rounds[host].grants)
-        yield from self._local_pool.run_nodes(local_round.nodes, local_round.grants)
+        yield from self._local_pool.run_round(local_round.nodes, local_round.grants)
         for host in hosts:
             yield from host.receive_reports()
 
@@ -173,7 +175,7 @@ def _serve_rounds(connection: Connection, directory: Path) -> int:
     ) as pool:
         _send_reply(connection, _Reply())
         while (host_round := decoder.decode(connection.receive_message())).nodes:
-            reply = _Reply(list(pool.run_nodes(host_round.nodes, host_round.grants)))
+            reply = _Reply(list(pool.run_round(host_round.nodes, host_round.grants)))
             if host_round.grants[0].horizon_us >= transfer_us:
                 transfer_us = host_round.grants[0].horizon_us + HISTORY_TRANSFER_INTERVAL_US
                 reply.history = _take_history(directory)

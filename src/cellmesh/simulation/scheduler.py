@@ -1,13 +1,14 @@
-"""The channel's side of virtual time: conservative parallel simulation in rounds.
+"""The channel's side of virtual time: conservative parallel simulation in a sliding window.
 
-The medium sees every operation in time order, but nodes lag behind it. A node runs only when it
-might use its radio, and then takes all receptions since its last run. No input can reach any node
-before the next frame ends, so one round runs all nodes that are due before then concurrently.
+The medium sees every operation in time order, but nodes lag behind it. A node is due when it might
+use its radio, and then takes all receptions since its last run. No input can reach any node before
+the next frame ends, so all nodes that are due before then run concurrently. The window moves on
+when the earliest of them has reported. Meanwhile, idle cores take the receptions of other nodes.
 """
 
 import heapq
 import itertools
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -39,8 +40,14 @@ class SimulationError(Exception):
 
 
 class NodePool(Protocol):
+    concurrency: int
+    """While fewer nodes hold a grant, one that is not due can run without delaying the others."""
+
     def run_nodes(self, nodes: list[int], grants: list[Grant]) -> Iterable[tuple[int, Report]]:
-        """Return each node's report, in any order, or raise `SimulationError`."""
+        """Send `grants`, and return the report of at least one node that holds a grant.
+
+        Raise `SimulationError` if a node fails.
+        """
 
 
 class EndedFrame(NamedTuple):
@@ -60,7 +67,7 @@ class Scheduler:
         self.medium = Medium(scenario)
         self.workload = Workload(scenario)
         self.frame_observer: Callable[[EndedFrame], None] | None = None
-        self.round_count = 0
+        self.window_count = 0
         self.grant_count = 0
         self._pool = pool
         self._recorder = recorder
@@ -68,6 +75,8 @@ class Scheduler:
         self._wake_us = np.full(node_count, NEVER_US)
         self._reaction_delay_us = np.full(node_count, NEVER_US)
         self._receptions: list[list[Reception]] = [[] for _ in range(node_count)]
+        self._has_receptions = np.zeros(node_count, np.bool_)
+        self._running_nodes: set[int] = set()  # Each keeps its `_wake_us` until it reports.
         self._commands: dict[int, list[Command]] = {}
         self._sense_results: dict[int, CarrierSenseResult] = {}
         self._last_frames: dict[int, Frame] = {}
@@ -84,19 +93,26 @@ class Scheduler:
     def advance(self, end_us: int) -> None:
         """Simulate everything before `end_us`."""
         workload = self.workload
-        while (time_us := self._advance_medium(end_us)) < end_us:
-            self.now_us = time_us
-            horizon_us = min(end_us, time_us + self._min_frame_delay_us)
+        while (time_us := self._advance_medium(end_us)) < end_us or self._running_nodes:
+            if time_us >= end_us:
+                self._exchange_messages([], [])
+                continue
+            self.now_us = max(self.now_us, time_us)
+            horizon_us = min(end_us, self.now_us + self._min_frame_delay_us)
             if self._frame_ends:
                 horizon_us = min(horizon_us, self._frame_ends[0][0])
             while workload.next_time_us < horizon_us:
                 self.schedule_items(workload.pop_items())
-            self._run_round((self._wake_us < horizon_us).nonzero()[0].tolist(), horizon_us)
+            self._run_window(horizon_us)
         self.now_us = max(self.now_us, end_us)
 
     def synchronize(self, nodes: Iterable[int]) -> None:
         """Run `nodes` up to `now_us`."""
-        self._run_round(list(nodes), self.now_us)
+        nodes = list(nodes)
+        grants = self._create_grants(nodes, self.now_us)
+        while self._running_nodes:
+            self._exchange_messages(nodes, grants)
+            nodes, grants = [], []
 
     def schedule_items(self, items: Iterable[WorkloadItem]) -> None:
         for item in items:
@@ -191,6 +207,7 @@ class Scheduler:
         end_us, payload, receptions = frame.end_us, transmission.payload, self._receptions
         for receiver, rssi in zip(receivers, rssi_dbm, strict=True):
             receptions[receiver].append((end_us, frame_id, payload, rssi))
+        self._has_receptions[receiver_array] = True
         wake_us = np.minimum(
             self._wake_us[receiver_array], self._reaction_delay_us[receiver_array] + end_us
         )
@@ -234,24 +251,54 @@ class Scheduler:
             assert item.value is not None
             self.medium.set_loss_probability(item.time_us, item.value)
 
-    def _run_round(self, nodes: list[int], horizon_us: int) -> None:
-        if not nodes:
-            return
-        self.round_count += 1
+    def _run_window(self, horizon_us: int) -> None:
+        """Start the nodes that are due before `horizon_us`, and wait for the earliest."""
+        running_nodes, first_node = self._running_nodes, int(self._wake_us.argmin())
+        due_nodes = (self._wake_us < horizon_us).nonzero()[0].tolist()
+        nodes = [node for node in due_nodes if node not in running_nodes]
+        grants = self._create_grants(nodes, horizon_us)
+        self.window_count += bool(due_nodes)
+        receivers = self._iterate_receivers()
+        while due_nodes and first_node in running_nodes:
+            if (idle_count := self._pool.concurrency - len(running_nodes)) > 0:
+                early_nodes = list(itertools.islice(receivers, idle_count))
+                nodes += early_nodes
+                grants += self._create_grants(early_nodes, horizon_us)
+            self._exchange_messages(nodes, grants)
+            nodes, grants = [], []
+
+    def _iterate_receivers(self) -> Iterator[int]:
+        """Yield the idle nodes that have receptions, in the order in which they are due."""
+        nodes = self._has_receptions.nonzero()[0]
+        for node in nodes[self._wake_us[nodes].argsort(kind="stable")].tolist():
+            if node not in self._running_nodes:
+                yield node
+
+    def _create_grants(self, nodes: list[int], horizon_us: int) -> list[Grant]:
         self.grant_count += len(nodes)
+        self._running_nodes.update(nodes)
         receptions, commands, sense_results = self._receptions, self._commands, self._sense_results
-        grants = [
-            Grant(
-                horizon_us, receptions[node], commands.pop(node, []), sense_results.pop(node, None)
-            )
-            for node in nodes
-        ]
+        grants, has_receptions = [], self._has_receptions.data
+        for node in nodes:
+            sense_result = sense_results.pop(node, None)
+            grants.append(Grant(horizon_us, receptions[node], commands.pop(node, []), sense_result))
+            receptions[node], has_receptions[node] = [], False
+        return grants
+
+    def _exchange_messages(self, nodes: list[int], grants: list[Grant]) -> None:
+        receptions, commands, sense_results = self._receptions, self._commands, self._sense_results
         # Assigning an item costs less through a memoryview than through NumPy.
-        wake_us, reaction_delay_us = self._wake_us.data, self._reaction_delay_us.data
+        wakes_us, reaction_delays_us = self._wake_us.data, self._reaction_delay_us.data
         for node, report in self._pool.run_nodes(nodes, grants):
-            receptions[node] = []
-            wake_us[node] = report.wake_us
-            reaction_delay_us[node] = report.reaction_delay_us
+            self._running_nodes.remove(node)
+            wake_us = report.wake_us  # It omits the inputs that arrived while the node ran.
+            if receptions[node]:
+                wake_us = min(wake_us, receptions[node][0][0] + report.reaction_delay_us)
+            if node in commands:
+                wake_us = min(wake_us, commands[node][0][0])
+            if node in sense_results:
+                wake_us = min(wake_us, sense_results[node][0])
+            wakes_us[node], reaction_delays_us[node] = wake_us, report.reaction_delay_us
             for time_us, operation, transmission in report.radio_requests:
                 entry = (time_us, node, next(self._sequence), operation, transmission)
                 heapq.heappush(self._operations, entry)

@@ -13,7 +13,7 @@ import msgspec
 import platformdirs
 
 from cellmesh.errors import InputError
-from cellmesh.simulation.runner import count_usable_cores
+from cellmesh.simulation.forking import count_usable_cores
 from cellmesh.simulation.scheduler import SimulationError
 from cellmesh.sweep.checkpoints import CheckpointStore
 from cellmesh.sweep.processes import LocalBackend
