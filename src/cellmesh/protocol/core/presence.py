@@ -128,7 +128,7 @@ class Presence:
         heard_us, position_proofs_us = self.heard_us, self._proofs_us[POSITION]
         positions, vouched_masks = store.cells[POSITION], self._vouched_masks
         new_rows, new_cells, last_rows = [], [], self._last_rows
-        self.disowned_cells = []
+        self.disowned_cells, full_form = [], Form.FULL
         for row in rows:
             if row == last_rows[row[0]] or row[0] == own_address:
                 continue
@@ -159,7 +159,7 @@ class Presence:
                     is_new = True
                 elif held is not None and cell.stamp < held.stamp < tick * TICK_MS:
                     self.disowned_cells.append(held)
-            if form is Form.FULL:
+            if form is full_form:
                 if position is None or telemetry is None:
                     self._note_absent_cells(row)
                 is_new |= self._prove_full_row(address, position, telemetry, text_hash, time_us)
@@ -368,12 +368,14 @@ class Presence:
                 deadline_us, max(self.first_contact_us + self.catch_up_us, settled_us)
             )
         # The host reports copies before events, so a gone report ends what these effects show.
-        is_live = is_live and OwnerGone(address) not in self._context.effects.events
+        if is_live and (events := self._context.effects.events):
+            is_live = OwnerGone(address) not in events
         if is_live and (end is None or (address not in self._gone and heard_us >= 0)):
             self._is_live[address] = True
             if address in self._gone:
                 self._set_gone(address, False)
-            self._show_proven_cells(address, end is not None, now_us)
+            if self._vouched_masks[address] != ALL_KINDS_MASK:
+                self._show_proven_cells(address, end is not None, now_us)
             deadline_us = min(deadline_us, self._get_silence_start_us(address) + GONE_TIMEOUT_US)
         if now_us >= deadline_us or not is_live:
             self._is_live[address] = False

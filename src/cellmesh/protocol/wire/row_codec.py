@@ -35,15 +35,17 @@ LAYOUTS = (None, Form.HEARTBEAT, Form.FULL, Form.FIX)
 AGE_ORDER = 1  # Of the ticks from a row to its frame.
 MAX_HEADER_GAP = 2  # Rows of closer addresses mostly have one layout and age.
 CELL_TICK_ORDER = 2  # Of the difference from the row's tick.
+MAX_TICK_COUNT = MAX_STAMP_CODE // TICK_MS
 SUBTICK_BITS = 5  # For the seconds.
 DIFFERENCE_ORDER = 3  # Crew members are about 4 grid cells apart on each axis.
 MAX_NEIGHBOUR_GAP = 12  # Rows whose addresses are farther apart are not of one crew.
 
+# In Python 3.11 these cost a third of `Form.FIX` and of a named tuple's constructor.
+_HEARTBEAT, _FIX, _FULL = Form
+_create_tuple = tuple.__new__
+
 Header = tuple[Form | None, int]  # A row's layout, and its age in ticks.
-
-
-def _count_difference_bits(value: int) -> int:
-    return (fold_signed(value) >> DIFFERENCE_ORDER) + 1 + DIFFERENCE_ORDER
+Stamps = tuple[int | None, int | None, tuple[int, ...]]  # Position, telemetry and undated kinds.
 
 
 def _write_gap(writer: BitWriter, gap: int, order: int) -> None:
@@ -97,7 +99,7 @@ def write_rows(writer: BitWriter, item: Rows, origin: FrameOrigin) -> int:
         if origin.is_turn:
             _write_gap(writer, gap, gap_order)
         is_short = (
-            form is Form.FIX
+            form is _FIX
             and position is not None
             and position.stamp == tick * TICK_MS
             and not undated_kinds
@@ -107,7 +109,7 @@ def write_rows(writer: BitWriter, item: Rows, origin: FrameOrigin) -> int:
         start_bits = writer.size_bits
         if form and not is_short:
             _write_stamps(writer, row)
-        if form is Form.FULL:
+        if form is _FULL:
             if writer.write_flag(text_hash != 0):
                 writer.write_bits(text_hash, TEXT_HASH_BITS)
             if telemetry is not None:
@@ -122,12 +124,13 @@ def write_rows(writer: BitWriter, item: Rows, origin: FrameOrigin) -> int:
 def _write_stamps(writer: BitWriter, row: Row) -> None:
     """A regular row has each cell of its form, dated, and stamped with a tick up to the row's."""
     cells = (row.position, row.telemetry)[: row.form]
-    is_regular = not row.undated_kinds and all(
-        cell and cell.stamp % TICK_MS == 0 and cell.stamp <= row.tick * TICK_MS for cell in cells
-    )
+    is_regular, row_ms = not row.undated_kinds, row.tick * TICK_MS
+    for cell in cells:
+        if cell is None or cell.stamp % TICK_MS or cell.stamp > row_ms:
+            is_regular = False
     writer.write_flag(is_regular)
     for cell in cells:
-        if not is_regular and row.form is Form.FULL:
+        if not is_regular and row.form is _FULL:
             writer.write_flag(cell is not None)
         if cell is None:
             continue
@@ -142,48 +145,52 @@ def _write_stamps(writer: BitWriter, row: Row) -> None:
             writer.write_unsigned(subtick_ms % SECOND_MS)
 
 
-def _read_stamps(
-    reader: BitReader, form: Form, row_tick: int
-) -> tuple[dict[int, int], tuple[int, ...]]:
-    """Return the stamps by kind, and the undated kinds."""
+def _read_stamps(reader: BitReader, form: Form, row_tick: int) -> Stamps:
+    if reader.read_flag():
+        position_ms = (row_tick - reader.read_unsigned(CELL_TICK_ORDER, MAX_TICK_COUNT)) * TICK_MS
+        if form is _FIX:
+            return position_ms, None, ()
+        telemetry_ms = (row_tick - reader.read_unsigned(CELL_TICK_ORDER, MAX_TICK_COUNT)) * TICK_MS
+        return position_ms, telemetry_ms, ()
     stamps: dict[int, int] = {}
     undated_kinds: tuple[int, ...] = ()
-    is_regular, max_count = reader.read_flag(), MAX_STAMP_CODE // TICK_MS
     for kind in ROW_KINDS[:form]:
-        if is_regular:
-            stamps[kind] = (row_tick - reader.read_unsigned(CELL_TICK_ORDER, max_count)) * TICK_MS
-        elif form is Form.FIX or reader.read_flag():
-            stamps[kind] = (row_tick - reader.read_signed(CELL_TICK_ORDER, max_count)) * TICK_MS
+        if form is _FIX or reader.read_flag():
+            tick = row_tick - reader.read_signed(CELL_TICK_ORDER, MAX_TICK_COUNT)
+            stamps[kind] = tick * TICK_MS
             undated_kinds += (kind,) * reader.read_flag()
             if reader.read_flag():
                 stamps[kind] += reader.read_bits(SUBTICK_BITS) * SECOND_MS
                 stamps[kind] += reader.read_unsigned(0, SECOND_MS - 1)
-    return stamps, undated_kinds
+    return stamps.get(POSITION), stamps.get(TELEMETRY), undated_kinds
 
 
 def _write_point(
     writer: BitWriter, point: GridPoint, previous: GridPoint | None, gap: int, widths: list[int]
 ) -> None:
+    east_width, north_width = widths
     if previous is not None and gap <= MAX_NEIGHBOUR_GAP:
-        differences = point[0] - previous[0], point[1] - previous[1]
-        if writer.write_flag(sum(map(_count_difference_bits, differences)) < sum(widths)):
-            for difference in differences:
-                writer.write_rice(fold_signed(difference), DIFFERENCE_ORDER)
+        east, north = fold_signed(point[0] - previous[0]), fold_signed(point[1] - previous[1])
+        prefix_bits = (east >> DIFFERENCE_ORDER) + (north >> DIFFERENCE_ORDER)
+        if writer.write_flag(prefix_bits + 2 * (1 + DIFFERENCE_ORDER) < east_width + north_width):
+            writer.write_rice(east, DIFFERENCE_ORDER)
+            writer.write_rice(north, DIFFERENCE_ORDER)
             return
-    for coordinate, width in zip(point, widths, strict=True):
-        writer.write_bits(coordinate + (1 << width - 1), width)
+    writer.write_bits(point[0] + (1 << east_width - 1), east_width)
+    writer.write_bits(point[1] + (1 << north_width - 1), north_width)
 
 
 def _read_point(
     reader: BitReader, previous: GridPoint | None, gap: int, widths: list[int]
 ) -> GridPoint:
     if previous is not None and gap <= MAX_NEIGHBOUR_GAP and reader.read_flag():
-        east, north = (
-            value + unfold_signed(reader.read_rice(DIFFERENCE_ORDER)) for value in previous
-        )
+        east = previous[0] + unfold_signed(reader.read_rice(DIFFERENCE_ORDER))
+        north = previous[1] + unfold_signed(reader.read_rice(DIFFERENCE_ORDER))
     else:
-        east, north = (reader.read_bits(width) - (1 << width - 1) for width in widths)
-    if max(abs(east), abs(north)) >> MAX_COORDINATE_BITS - 1:
+        east_width, north_width = widths
+        east = reader.read_bits(east_width) - (1 << east_width - 1)
+        north = reader.read_bits(north_width) - (1 << north_width - 1)
+    if (abs(east) | abs(north)) >> MAX_COORDINATE_BITS - 1:
         raise MalformedFrameError(f"{east=} or {north=} is not on the Earth")
     return east, north
 
@@ -200,32 +207,30 @@ def read_rows(reader: BitReader, origin: FrameOrigin) -> Rows:
     widths = [TYPICAL_COORDINATE_BITS + reader.read_signed(1) for _ in range(2)]
     if not 1 <= min(widths) <= max(widths) <= MAX_COORDINATE_BITS:
         raise MalformedFrameError(f"coordinate {widths=} are outside 1 to {MAX_COORDINATE_BITS}")
-    rows, point, header = [], None, None
+    rows, point, header, is_turn = [], None, None, origin.is_turn
     for index in range(row_count):
-        gap = _read_gap(reader, gap_order) if origin.is_turn else addresses[index] - address
+        gap = _read_gap(reader, gap_order) if is_turn else addresses[index] - address
         if not 0 <= (address := address + gap) < MAX_NODE_COUNT:
             raise MalformedFrameError(f"{address=} exceeds max_node_count={MAX_NODE_COUNT}")
         header = _read_header(reader, header if gap <= MAX_HEADER_GAP else None, frame_tick)
-        form, tick = header[0], frame_tick - header[1]
+        form, tick, text_hash = header[0], frame_tick - header[1], 0
+        stamps: Stamps = (None, None, ())
         if form is None:
-            point = _read_point(reader, point, gap, widths)
-            rows.append(
-                Row(address, Form.FIX, tick, Cell(address, POSITION, tick * TICK_MS, point))
-            )
-            continue
-        if form is Form.HEARTBEAT:
-            rows.append(Row(address, form, tick))
-            continue
-        (stamps, undated_kinds), text_hash = _read_stamps(reader, form, tick), 0
+            form, stamps = _FIX, (tick * TICK_MS, None, ())
+        elif form is not _HEARTBEAT:
+            stamps = _read_stamps(reader, form, tick)
+        position_ms, telemetry_ms, undated_kinds = stamps
         position = telemetry = None
-        if form is Form.FULL:
-            text_hash = reader.read_bits(TEXT_HASH_BITS * reader.read_flag())
-        if TELEMETRY in stamps:
-            telemetry = Cell(address, TELEMETRY, stamps[TELEMETRY], read_value(reader, TELEMETRY))
-        if POSITION in stamps:
+        if form is _FULL and reader.read_flag():
+            text_hash = reader.read_bits(TEXT_HASH_BITS)
+        if telemetry_ms is not None:
+            value = read_value(reader, TELEMETRY)
+            telemetry = _create_tuple(Cell, (address, TELEMETRY, telemetry_ms, value))
+        if position_ms is not None:
             point = _read_point(reader, point, gap, widths)
-            position = Cell(address, POSITION, stamps[POSITION], point)
-        rows.append(Row(address, form, tick, position, telemetry, text_hash, undated_kinds))
+            position = _create_tuple(Cell, (address, POSITION, position_ms, point))
+        fields = (address, form, tick, position, telemetry, text_hash, undated_kinds)
+        rows.append(_create_tuple(Row, fields))
     return Rows(tuple(rows))
 
 
@@ -286,7 +291,10 @@ def read_liveness_set(reader: BitReader, origin: FrameOrigin) -> LivenessSet:
             lag, length = reader.read_rice(0) + 1, 1
         else:
             lag, length = 0, reader.read_unsigned(0, MAX_NODE_COUNT - address) + 1
-        exceptions += ((address + index, lag) for index in range(length))
+        if length == 1:
+            exceptions.append((address, lag))
+        else:
+            exceptions += [(address + index, lag) for index in range(length)]
         address += length
     if (address := address + reader.read_rice(order)) > MAX_NODE_COUNT:
         raise MalformedFrameError(f"{address=} exceeds max_node_count={MAX_NODE_COUNT}")
