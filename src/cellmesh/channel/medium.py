@@ -133,6 +133,14 @@ class Medium:
         """Return whether `now_us` lies between a request of `node` and that frame's end."""
         return now_us < self._turnaround_end_us[node] - self.timing.turnaround_us
 
+    def get_lock_ends_us(self, now_us: int) -> NDArray[np.int64]:
+        """Return, by node, the end of the frame on which it last locked, for reading only.
+
+        It receives no other frame by then, unless it or the frame's sender switches its radio.
+        """
+        self.advance_to(now_us)
+        return self._locked_until_us
+
     def end_transmission(self, frame: Frame) -> Receptions:
         """Advance to `frame.end_us`, unless that has passed, and return the frame's receptions."""
         if frame.receptions is None:

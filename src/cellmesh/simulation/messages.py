@@ -38,13 +38,15 @@ RadioRequest = tuple[int, RadioOperation, Transmission | None]
 class Grant(msgspec.Struct, array_like=True, gc=False):
     """Permission to run everything before `horizon_us`, with the inputs since the last grant.
 
-    No reception is later than a command or the carrier sense result.
+    No reception is later than a command or the carrier sense result. The receiver is locked on a
+    frame before `lock_horizon_us`, so the node may run on until then, or until it uses its radio.
     """
 
     horizon_us: int
     receptions: list[Reception]
     commands: list[Command]
     carrier_sense_result: CarrierSenseResult | None
+    lock_horizon_us: int = 0
 
 
 class Report(msgspec.Struct, array_like=True, gc=False):

@@ -3,7 +3,8 @@
 The medium sees every operation in time order, but nodes lag behind it. A node is due when it might
 use its radio, and then takes all receptions since its last run. No input can reach any node before
 the next frame ends, so all nodes that are due before then run concurrently. The window moves on
-when the earliest of them has reported. Meanwhile, idle cores take the receptions of other nodes.
+when the earliest of them has reported. Meanwhile, idle cores run nodes early: those that have
+receptions, and those that are due before the end of the frame on which their receiver is locked.
 """
 
 import heapq
@@ -76,6 +77,7 @@ class Scheduler:
         self._reaction_delay_us = np.full(node_count, NEVER_US)
         self._receptions: list[list[Reception]] = [[] for _ in range(node_count)]
         self._has_receptions = np.zeros(node_count, np.bool_)
+        self._lock_horizons_us = np.zeros(node_count, np.int64)
         self._running_nodes: set[int] = set()  # Each keeps its `_wake_us` until it reports.
         self._commands: dict[int, list[Command]] = {}
         self._sense_results: dict[int, CarrierSenseResult] = {}
@@ -92,7 +94,6 @@ class Scheduler:
 
     def advance(self, end_us: int) -> None:
         """Simulate everything before `end_us`."""
-        workload = self.workload
         while (time_us := self._advance_medium(end_us)) < end_us or self._running_nodes:
             if time_us >= end_us:
                 self._exchange_messages([], [])
@@ -101,9 +102,11 @@ class Scheduler:
             horizon_us = min(end_us, self.now_us + self._min_frame_delay_us)
             if self._frame_ends:
                 horizon_us = min(horizon_us, self._frame_ends[0][0])
-            while workload.next_time_us < horizon_us:
-                self.schedule_items(workload.pop_items())
+            self._schedule_workload(horizon_us)
+            if self._pool.concurrency:
+                self._update_lock_horizons(end_us)
             self._run_window(horizon_us)
+        self._lock_horizons_us[:] = 0
         self.now_us = max(self.now_us, end_us)
 
     def synchronize(self, nodes: Iterable[int]) -> None:
@@ -158,6 +161,10 @@ class Scheduler:
             self.medium.abort_transmission(self.now_us, frame)
             self._record_frame(frame, transmission, [], [])
         self._frame_ends.clear()
+
+    def _schedule_workload(self, end_us: int) -> None:
+        while self.workload.next_time_us < end_us:
+            self.schedule_items(self.workload.pop_items())
 
     def _add_command(self, node: int, command: Command) -> None:
         self._commands.setdefault(node, []).append(command)
@@ -251,37 +258,51 @@ class Scheduler:
             assert item.value is not None
             self.medium.set_loss_probability(item.time_us, item.value)
 
+    def _update_lock_horizons(self, end_us: int) -> None:
+        """Any radio operation that is still to come from a sender, or is queued, may end a lock."""
+        end_us = min(end_us, max(self._frame_ends)[0] if self._frame_ends else 0)
+        self._schedule_workload(end_us)
+        if self._operations:
+            end_us = min(end_us, self._operations[0][0])
+        for _, sender, *_ in self._frame_ends:
+            end_us = min(end_us, self._wake_us.item(sender))
+        self._medium_us = self.now_us
+        np.minimum(self.medium.get_lock_ends_us(self.now_us), end_us, out=self._lock_horizons_us)
+
     def _run_window(self, horizon_us: int) -> None:
         """Start the nodes that are due before `horizon_us`, and wait for the earliest."""
         running_nodes, first_node = self._running_nodes, int(self._wake_us.argmin())
-        due_nodes = (self._wake_us < horizon_us).nonzero()[0].tolist()
+        if not (due_nodes := (self._wake_us < horizon_us).nonzero()[0].tolist()):
+            return
+        self.window_count += 1
         nodes = [node for node in due_nodes if node not in running_nodes]
         grants = self._create_grants(nodes, horizon_us)
-        self.window_count += bool(due_nodes)
-        receivers = self._iterate_receivers()
-        while due_nodes and first_node in running_nodes:
-            if (idle_count := self._pool.concurrency - len(running_nodes)) > 0:
-                early_nodes = list(itertools.islice(receivers, idle_count))
-                nodes += early_nodes
-                grants += self._create_grants(early_nodes, horizon_us)
+        early_nodes = self._list_early_nodes() if self._pool.concurrency else []
+        while first_node in running_nodes:
+            if early_nodes and (idle_count := self._pool.concurrency - len(running_nodes)) > 0:
+                nodes += early_nodes[:idle_count]
+                grants += self._create_grants(early_nodes[:idle_count], horizon_us)
+                del early_nodes[:idle_count]
             self._exchange_messages(nodes, grants)
             nodes, grants = [], []
 
-    def _iterate_receivers(self) -> Iterator[int]:
-        """Yield the idle nodes that have receptions, in the order in which they are due."""
-        nodes = self._has_receptions.nonzero()[0]
-        for node in nodes[self._wake_us[nodes].argsort(kind="stable")].tolist():
-            if node not in self._running_nodes:
-                yield node
+    def _list_early_nodes(self) -> list[int]:
+        """Return the idle nodes that have work, in the order in which they are due."""
+        has_work = self._has_receptions | (self._wake_us < self._lock_horizons_us)
+        has_work[list(self._running_nodes)] = False
+        nodes = has_work.nonzero()[0]
+        early_nodes: list[int] = nodes[self._wake_us[nodes].argsort(kind="stable")].tolist()
+        return early_nodes
 
     def _create_grants(self, nodes: list[int], horizon_us: int) -> list[Grant]:
         self.grant_count += len(nodes)
         self._running_nodes.update(nodes)
         receptions, commands, sense_results = self._receptions, self._commands, self._sense_results
-        grants, has_receptions = [], self._has_receptions.data
+        has_receptions, lock_horizons_us = self._has_receptions.data, self._lock_horizons_us.data
+        grants = []
         for node in nodes:
-            sense_result = sense_results.pop(node, None)
-            grants.append(Grant(horizon_us, receptions[node], commands.pop(node, []), sense_result))
+            inputs = (receptions[node], commands.pop(node, []), sense_results.pop(node, None))
+            grants.append(Grant(horizon_us, *inputs, lock_horizons_us[node]))
             receptions[node], has_receptions[node] = [], False
         return grants
 

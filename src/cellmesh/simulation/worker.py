@@ -74,7 +74,9 @@ class NodeWorker:
             command_us = commands[0][0] if commands else NEVER_US
             request_us = delayed_requests[0][0] if delayed_requests else NEVER_US
             time_us = min(self._sense_end_us, command_us, request_us, host.due_us)
-            if time_us >= grant.horizon_us:
+            if time_us >= grant.horizon_us and (
+                time_us >= grant.lock_horizon_us or self._radio_requests
+            ):
                 break
             if time_us == self._sense_end_us:
                 if sense_result is None or sense_result[0] != time_us:

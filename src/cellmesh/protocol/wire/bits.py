@@ -72,39 +72,40 @@ class BitWriter:
 
 
 class BitReader:
-    """It reads from a string of binary digits, which is faster than shifting a long integer."""
-
-    __slots__ = ("_digits", "_index", "_size_bits")
+    __slots__ = ("remaining_bits", "value")
 
     def __init__(self, data: bytes) -> None:
-        self._digits = bin(int.from_bytes(b"\1" + data))[3:]
-        self._size_bits = len(self._digits)
-        self._index = 0
-
-    def has_set_bits(self) -> bool:
-        return self._digits.find("1", self._index) >= 0
+        self.value = int.from_bytes(data)
+        self.remaining_bits = 8 * len(data)
 
     def read_bits(self, width: int) -> int:
-        index = self._index
-        if (end := index + width) > self._size_bits:
-            raise MalformedFrameError(f"width={width} exceeds remaining={self._size_bits - index}")
-        self._index = end
-        return int(self._digits[index:end], 2) if width else 0
+        remaining_bits = self.remaining_bits - width
+        if remaining_bits < 0:
+            raise MalformedFrameError(f"width={width} exceeds remaining={self.remaining_bits}")
+        self.remaining_bits = remaining_bits
+        result = self.value >> remaining_bits
+        self.value ^= result << remaining_bits
+        return result
 
     def read_flag(self) -> bool:
-        if (index := self._index) == self._size_bits:
+        if not self.remaining_bits:
             raise MalformedFrameError("width=1 exceeds remaining=0")
-        self._index = index + 1
-        return self._digits[index] == "1"
+        self.remaining_bits = remaining_bits = self.remaining_bits - 1
+        if self.value.bit_length() <= remaining_bits:
+            return False
+        self.value ^= 1 << remaining_bits
+        return True
 
     def read_unsigned(self, order: int = 0, maximum: int = MAX_UNSIGNED) -> int:
-        start = self._digits.find("1", self._index)
-        zero_count = start - self._index
-        end = start + zero_count + 1 + order
-        if start < 0 or zero_count > MAX_GOLOMB_PREFIX_BITS or end > self._size_bits:
-            raise MalformedFrameError(f"no whole Exp-Golomb code is at index={self._index}")
-        self._index = end
-        value = int(self._digits[start:end], 2) - (1 << order)
+        significant_bits = self.value.bit_length()
+        zero_count = self.remaining_bits - significant_bits
+        remaining_bits = significant_bits - zero_count - 1 - order
+        if zero_count > MAX_GOLOMB_PREFIX_BITS or remaining_bits < 0:
+            raise MalformedFrameError(f"Exp-Golomb code has {zero_count=} and {significant_bits=}")
+        self.remaining_bits = remaining_bits
+        code = self.value >> remaining_bits
+        self.value ^= code << remaining_bits
+        value = code - (1 << order)
         if value > maximum:
             raise MalformedFrameError(f"value={value} exceeds maximum={maximum}")
         return value
@@ -113,12 +114,8 @@ class BitReader:
         return unfold_signed(self.read_unsigned(order, maximum))
 
     def read_rice(self, order: int) -> int:
-        index = self._index
-        start = self._digits.find("1", index)
-        if start < 0 or (end := start + 1 + order) > self._size_bits:
-            raise MalformedFrameError(f"no whole Rice code is at {index=}")
-        self._index = end
-        return (start - index - 1 << order) + int(self._digits[start:end], 2)
+        zero_count = self.remaining_bits - self.value.bit_length()
+        return (zero_count - 1 << order) + self.read_bits(zero_count + 1 + order)
 
     def read_bytes(self, size_bytes: int) -> bytes:
         return self.read_bits(8 * size_bytes).to_bytes(size_bytes)
@@ -127,6 +124,5 @@ class BitReader:
         return self.read_bytes(self.read_unsigned(4, 255))
 
     def expect_end(self) -> None:
-        remaining_bits = self._size_bits - self._index
-        if self.has_set_bits() or remaining_bits >= 8:
-            raise MalformedFrameError(f"{remaining_bits} unexpected trailing bits")
+        if self.value or self.remaining_bits >= 8:
+            raise MalformedFrameError(f"{self.remaining_bits} unexpected trailing bits")

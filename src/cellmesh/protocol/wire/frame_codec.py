@@ -185,7 +185,7 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
     """Raises MalformedFrameError."""
     reader = BitReader(body)
     items: list[Item] = []
-    while reader.has_set_bits():
+    while reader.value:
         item_type = _read_type(reader)
         if item_type is Rows:
             items.append(read_rows(reader, origin))
