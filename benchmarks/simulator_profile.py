@@ -145,7 +145,7 @@ class Probe:
     def _time_worker(self, serve: Callable, function: Callable, items: Any, *pipe: Any) -> None:
         def call_function(item: Any) -> Any:
             result = function(item)
-            index = items[0][0] if isinstance(items[0], range) else items[0]
+            index = items[0][0] if isinstance(items[0], range) else items[0] or 0
             self.worker_ends_s[len(self.map_starts_s) - 1, index] = read_clock_s()
             return result
 

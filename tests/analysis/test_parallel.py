@@ -3,7 +3,7 @@ import os
 
 import pytest
 
-from cellmesh.analysis.parallel import map_in_processes
+from cellmesh.analysis.parallel import map_in_processes, start_call
 from cellmesh.errors import InputError
 
 
@@ -11,6 +11,12 @@ def test_results_come_in_order_from_several_processes():
     results = map_in_processes(lambda item: (item, os.getpid()), range(7), 3)
     assert [item for item, _ in results] == list(range(7))
     assert len({process_id for _, process_id in results} - {os.getpid()}) == 3
+
+
+@pytest.mark.parametrize(("job_count", "is_own_process"), [(1, True), (2, False)])
+def test_call_runs_in_a_child_only_with_several_jobs(job_count, is_own_process):
+    with start_call(os.getpid, job_count) as get_process_id:
+        assert (get_process_id() == os.getpid()) is is_own_process
 
 
 def raise_input_error(item):

@@ -3,6 +3,7 @@
 import json
 import time
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -18,8 +19,9 @@ from cellmesh.analysis.intervals import SECOND_US
 from cellmesh.analysis.metrics.airtime import measure_airtime
 from cellmesh.analysis.metrics.convergence import PeriodResult
 from cellmesh.analysis.metrics.delays import measure_messages, summarize_messages
-from cellmesh.analysis.metrics.isolation import measure_isolation
+from cellmesh.analysis.metrics.isolation import list_repeater_coverage, measure_isolation
 from cellmesh.analysis.metrics.percentiles import Figures, Samples, encode_figure
+from cellmesh.analysis.parallel import start_call
 from cellmesh.analysis.reader_pass import ReaderPass
 from cellmesh.analysis.replacement import open_replacement
 from cellmesh.analysis.truth.run import Run
@@ -64,14 +66,16 @@ def check_run(
     results_directory = results_directory or output_directory
     history = History(output_directory)
     validate_scenario_files(output_directory, history.manifest)
-    run = Run(history)
-    readers = ReaderPass(run)
-    totals = readers.process_readers(job_count)
+    with start_call(partial(list_repeater_coverage, history.scenario), job_count) as get_coverage:
+        run = Run(history)
+        readers = ReaderPass(run)
+        totals = readers.process_readers(job_count)
+        repeater_coverage = get_coverage()
     log = totals.log
     check_owners(run, totals.first_held_us, log)
     check_messages(run, log)
     check_stuck_copies(run, totals.outdated_periods, totals.first_held_us, log)
-    isolation = measure_isolation(run)
+    isolation = measure_isolation(run, repeater_coverage)
     outcomes = measure_messages(run, readers.periods)
     message_figures, excluded_shares = summarize_messages(outcomes)
     staleness = readers.sampler.summarize(totals.samples)

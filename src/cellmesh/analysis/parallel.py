@@ -5,9 +5,10 @@ Threads do not help here: the work is many short NumPy calls (journal/checker-sp
 
 import multiprocessing
 import signal
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from multiprocessing.connection import Connection
+from multiprocessing.process import BaseProcess
 from typing import Any, TypeVar
 
 Item = TypeVar("Item")
@@ -42,17 +43,29 @@ def map_in_processes(
     process_count = min(job_count, MAX_PROCESS_COUNT, len(items))
     if process_count <= 1:
         return [function(item) for item in items]
+    with _start_processes(function, items, process_count) as receive_results:
+        return receive_results()
+
+
+@contextmanager
+def start_call(function: Callable[[], Result], job_count: int) -> Iterator[Callable[[], Result]]:
+    """Yield a function that returns the result, once. With several jobs, a child computes it."""
+    if job_count <= 1:
+        yield function
+        return
+    with _start_processes(lambda _: function(), [None], 1) as receive_results:
+        yield lambda: receive_results()[0]
+
+
+@contextmanager
+def _start_processes(
+    function: Callable[[Item], Result], items: Sequence[Item], process_count: int
+) -> Iterator[Callable[[], list[Result]]]:
     context = multiprocessing.get_context("fork")
-    workers = []
-    results: list[Any] = [None] * len(items)
-    try:
-        for index in range(process_count):
-            receiver, sender = context.Pipe(duplex=False)
-            arguments = (function, items[index::process_count], receiver, sender)
-            process = context.Process(target=_serve_items, args=arguments)
-            process.start()
-            workers.append((process, receiver))
-            sender.close()
+    workers: list[tuple[BaseProcess, Connection]] = []
+
+    def receive_results() -> list[Result]:
+        results: list[Any] = [None] * len(items)
         for index, (process, receiver) in enumerate(workers):
             try:
                 outcome = receiver.recv()
@@ -64,9 +77,19 @@ def map_in_processes(
             if isinstance(outcome, Exception):
                 raise outcome
             results[index::process_count] = outcome
+        return results
+
+    try:
+        for index in range(process_count):
+            receiver, sender = context.Pipe(duplex=False)
+            arguments = (function, items[index::process_count], receiver, sender)
+            child = context.Process(target=_serve_items, args=arguments)
+            child.start()
+            workers.append((child, receiver))
+            sender.close()
+        yield receive_results
     finally:
         for process, receiver in workers:
             process.kill()
             process.join()
             receiver.close()
-    return results

@@ -9,7 +9,7 @@ receptions, and those that are due before the end of the frame on which their re
 
 import heapq
 import itertools
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from typing import NamedTuple, Protocol
 
 import numpy as np

@@ -35,7 +35,7 @@ from cellmesh.analysis.history.tables import (
     get_copy_table_name,
     get_table_path,
 )
-from cellmesh.analysis.parallel import map_in_processes
+from cellmesh.analysis.parallel import map_in_processes, start_call
 
 # The layout of `COPY_STRUCT`, as four overlapping 64-bit words that cover all its bytes.
 COPY_WORDS_DTYPE = np.dtype(
@@ -333,9 +333,11 @@ def finalize_history(
     parts_directory.mkdir(parents=True, exist_ok=True)
     nodes = sorted(int(path.name) for path in parts_directory.iterdir() if path.name.isdigit())
     version_ids, accepted_keys = _write_events(output_directory, nodes, job_count)
-    _write_channel_tables(output_directory, accepted_keys)
-    copy_writer = _CopyWriter(output_directory, max(nodes, default=-1) + 1, version_ids)
-    copy_writer.write_files(job_count)
+    write_channel_tables = partial(_write_channel_tables, output_directory, accepted_keys)
+    with start_call(write_channel_tables, job_count) as finish_channel_tables:
+        copy_writer = _CopyWriter(output_directory, max(nodes, default=-1) + 1, version_ids)
+        copy_writer.write_files(job_count)
+        finish_channel_tables()
     version_rows = [
         (version_id, *copy[:5], *((None, copy[5]) if isinstance(copy[5], str) else (copy[5], None)))
         for copy, version_id in version_ids.items()

@@ -18,7 +18,7 @@ class IsolationResult(NamedTuple):
     node_columns: dict[str, Floats]
 
 
-def measure_isolation(run: Run) -> IsolationResult:
+def measure_isolation(run: Run, repeaters: Sequence[RepeaterCoverage]) -> IsolationResult:
     """A node is cut off while it is active outside the component with the most radios.
 
     Times count from `warmup_s` to `duration_s`. Ties go to the component with the most nodes.
@@ -49,7 +49,7 @@ def measure_isolation(run: Run) -> IsolationResult:
         },
         "removed_nodes": list(history.manifest.removed_nodes),
         "removed_message_count": history.manifest.removed_message_count,
-        "critical_repeater": _find_critical_repeater(list_repeater_coverage(history.scenario)),
+        "critical_repeater": _find_critical_repeater(repeaters),
     }
     return IsolationResult(figures, {"cut_off_s": cut_off_s, "inactive_s": inactive_us / SECOND_US})
 
