@@ -1,9 +1,10 @@
-"""`cellmesh gateway`: serve one node of a live mesh to Meshtastic clients or to a browser."""
+"""`cellmesh gateway`: serve one node of a live mesh to a browser, other clients or a server."""
 
 import contextlib
 import logging
 import math
 import signal
+from collections.abc import Coroutine, Iterator
 from datetime import datetime
 from pathlib import Path
 
@@ -22,7 +23,7 @@ PORT_HELP = "0 selects a free port."
 
 @click.group()
 def gateway_command() -> None:
-    """Serve a live node to Meshtastic clients or to a browser."""
+    """Serve a live node to a browser, Meshtastic, TAK or MQTT."""
     logging.basicConfig(
         format="%(asctime)s %(message)s", datefmt="%H:%M:%S", handlers=[NonBlockingHandler()]
     )
@@ -85,8 +86,6 @@ def serve_web(
     overlay_paths: tuple[Path, ...],
 ) -> None:
     """Serve the map, messages and roll call as a node sees them."""
-    import asyncio
-
     from cellmesh.gateways.web.access import AccessPolicy
     from cellmesh.gateways.web.base_map.routes import BaseMap
     from cellmesh.gateways.web.mirror import NodeMirror
@@ -98,17 +97,77 @@ def serve_web(
     base_map = BaseMap(data_directory, tile_paths, overlay_paths)
     sighting_log = SightingLog(locator.get_state_path("page", "sqlite"), locator.address)
     mirror = NodeMirror(locator, sighting_log)
+    _run_until_terminated(
+        serve_page(mirror, base_map, policy, port, lambda url: click.echo(f"Open {url}"))
+    )
 
-    async def serve_until_terminated() -> None:
-        # The default handler would raise KeyboardInterrupt inside whichever task is running.
-        task = asyncio.create_task(
-            serve_page(mirror, base_map, policy, port, lambda url: click.echo(f"Open {url}"))
-        )
-        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
-        await task
 
-    with contextlib.suppress(KeyboardInterrupt, asyncio.CancelledError):
-        asyncio.run(serve_until_terminated())
+@gateway_command.command("tak")
+@data_directory_option
+@node_option
+@click.option(
+    "--url",
+    "url_text",
+    default="tcp://127.0.0.1:8087",
+    show_default=True,
+    help="The TAK server. tls:// reads pytak's PYTAK_TLS_* variables.",
+)
+@click.option(
+    "--channel",
+    default="#all",
+    show_default=True,
+    help="The channel that gets TAK users' broadcast chat and emergencies.",
+)
+@click.option(
+    "--position-from",
+    "position_callsign",
+    metavar="CALLSIGN",
+    help="Write this TAK user's position as the node's.",
+)
+def serve_tak(
+    data_directory: Path, node_name: str, url_text: str, channel: str, position_callsign: str | None
+) -> None:
+    """Exchange positions, chat, places and emergencies with a TAK server."""
+    with _require_extra("tak"):
+        from cellmesh.gateways.tak.gateway import DEFAULT_PORTS, serve_server
+    from cellmesh.gateways.bridge.bridge import open_bridge, parse_server_url
+
+    url = parse_server_url(url_text, DEFAULT_PORTS)
+    if not channel.startswith("#"):
+        raise InputError(f"--channel {channel!r} must start with '#'")
+    locator = locate_node(data_directory, node_name)
+    with contextlib.suppress(KeyboardInterrupt), open_bridge(locator, "tak") as bridge:
+        click.echo(f"Connecting to {url}")
+        _run_until_terminated(serve_server(bridge, url, channel, position_callsign or None))
+
+
+@gateway_command.command("mqtt")
+@data_directory_option
+@node_option
+@click.option(
+    "--url",
+    "url_text",
+    default="mqtt://127.0.0.1:1883",
+    show_default=True,
+    help="The MQTT 5 broker, as mqtt://[USER@]HOST[:PORT], or mqtts:// for TLS.",
+)
+@click.option(
+    "--password", envvar="CELLMESH_MQTT_PASSWORD", show_envvar=True, help="The password of USER."
+)
+@click.option("--prefix", help="The first levels of every topic.  [default: cellmesh/NODE]")
+def serve_mqtt(
+    data_directory: Path, node_name: str, url_text: str, password: str | None, prefix: str | None
+) -> None:
+    """Publish cells and messages to an MQTT broker, and take messages to send."""
+    with _require_extra("mqtt"):
+        from cellmesh.gateways.mqtt.gateway import create_settings, serve_broker
+    from cellmesh.gateways.bridge.bridge import open_bridge
+
+    locator = locate_node(data_directory, node_name)
+    settings = create_settings(locator, url_text, password, prefix)
+    with contextlib.suppress(KeyboardInterrupt), open_bridge(locator, "mqtt") as bridge:
+        click.echo(f"Publishing {settings.prefix}/# to {settings.url}")
+        serve_broker(bridge, settings)
 
 
 @gateway_command.command("export")
@@ -144,3 +203,26 @@ def export_log(
     log = LogRange(store, locator.node_names, start_time, end_time)
     for path in write_exports(log, output_directory):
         click.echo(f"Wrote {path}")
+
+
+@contextlib.contextmanager
+def _require_extra(name: str) -> Iterator[None]:
+    try:
+        yield
+    except ModuleNotFoundError as error:
+        raise InputError(
+            f"this gateway needs the module {error.name}; install cellmesh with its extra `{name}`"
+        ) from error
+
+
+def _run_until_terminated(coroutine: Coroutine[None, None, None]) -> None:
+    import asyncio
+
+    async def run_task() -> None:
+        # The default handler would raise KeyboardInterrupt inside whichever task is running.
+        task = asyncio.create_task(coroutine)
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+        await task
+
+    with contextlib.suppress(KeyboardInterrupt, asyncio.CancelledError):
+        asyncio.run(run_task())

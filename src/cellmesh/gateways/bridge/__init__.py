@@ -1,0 +1,1 @@
+"""What the gateways to a TAK server and to an MQTT broker share: both outlast outages."""

@@ -1,0 +1,144 @@
+"""Copies what the node knows into the feed."""
+
+import math
+import time
+from collections.abc import Callable
+from typing import Any
+
+from msgspec.structs import replace
+
+from cellmesh.client import NodeClient, Subscription
+from cellmesh.client.model import (
+    Cell,
+    CellName,
+    Change,
+    InboxGap,
+    InboxMessage,
+    LateCells,
+    NodeInfo,
+    NodeView,
+    Version,
+)
+from cellmesh.gateways.bridge.feed import Feed
+from cellmesh.gateways.bridge.items import Alert, DatedCell, Entry, NodeStatus, Radio
+from cellmesh.gateways.bridge.outage_log import OutageLog
+from cellmesh.gateways.follower import InboxPosition, NodeFollower, NodeLocator
+from cellmesh.gateways.presentation import convert_age_to_timestamp, get_emergency_cell
+
+RADIO_CELL_NAMES: tuple[CellName, ...] = ("display_name", "position", "telemetry", "status")
+
+
+class NodeReader(NodeFollower):
+    def __init__(self, locator: NodeLocator, feed: Feed, handle_write: Callable[[], None]) -> None:
+        """`handle_write` is called whenever the state of one of the node's writes may differ."""
+        super().__init__(locator, ("nodes", "inbox", "writes"))
+        self._feed = feed
+        self._handle_write = handle_write
+        self._speed = 1.0
+        self._outage_log = OutageLog(f"node {locator.node_name!r}")
+
+    def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
+        self._speed = info.speed
+        self.handle_timer(node)
+        self._feed.set_item(NodeStatus(is_connected=True))
+        self._outage_log.report_recovery()
+        self._handle_write()
+
+    def handle_disconnection(self, error: Exception) -> None:
+        self._outage_log.report_failure(error)
+        if self._feed.list_items(NodeStatus):
+            self._feed.set_item(NodeStatus(is_connected=False))
+
+    def handle_change(self, node: NodeClient, change: Change) -> None:
+        if isinstance(change, InboxMessage | InboxGap):
+            self._feed.add_entries([Entry(change)])
+        elif isinstance(change, NodeView):  # The last timer may have read a newer view.
+            request_time_s = time.monotonic()
+            self._update_radio(node.get_node(change.name), request_time_s)
+        else:
+            self._handle_write()
+
+    def handle_timer(self, node: NodeClient) -> None:
+        """The stream omits a change of state alone, and a walk-in that a new disk lacks."""
+        request_time_s = time.monotonic()
+        views = node.list_nodes()
+        for view in views:
+            self._update_radio(view, request_time_s)
+        names = {view.name for view in views}
+        for radio in self._feed.list_items(Radio):
+            if radio.name not in names:
+                cells = radio.last_known | radio.cells
+                self._feed.set_item(replace(radio, state="catching_up", cells={}, last_known=cells))
+        with self._feed.lock:
+            for alert in self._feed.list_items(Alert):
+                if alert.name not in names:
+                    self._feed.set_item(replace(alert, is_last_known=True))
+
+    def _resume_subscription(self, node: NodeClient, info: NodeInfo) -> Subscription:
+        """Read the whole inbox at once: only then can the feed tell which entries are history."""
+        if items := node.read_inbox():
+            self._feed.add_entries([Entry(item) for item in items])
+            last_item = items[-1]
+            self.inbox_position = InboxPosition(
+                info.inbox_id, last_item.cursor, last_item.received_at
+            )
+        return super()._resume_subscription(node, info)
+
+    def _update_radio(self, view: NodeView, request_time_s: float) -> None:
+        old_radio = self._feed.get_item(Radio, f"radio/{view.name}")
+
+        def convert_cells(source: NodeView | LateCells | None) -> dict[CellName, DatedCell]:
+            cells = {}
+            for name in RADIO_CELL_NAMES:
+                if source and (cell := getattr(source, name)):
+                    old_cell = old_radio.get_newest_cell(name) if old_radio else None
+                    written_at = self._get_write_time(cell, old_cell, request_time_s)
+                    cells[name] = DatedCell(cell.value, cell.version, written_at)
+            return cells
+
+        cells, last_known = convert_cells(view), convert_cells(view.last_known)
+        radio = Radio(view.address, view.name, view.kind, view.state, cells, last_known)
+        self._feed.set_item(radio)
+        with self._feed.lock:
+            self._update_alert(view, radio, request_time_s)
+
+    def _update_alert(self, view: NodeView, radio: Radio, request_time_s: float) -> None:
+        """Only a newer cell ends an alert: the node may have lost the one that raised it."""
+        old_alert = self._feed.get_item(Alert, f"alert/{view.name}")
+        cell = get_emergency_cell(view)
+        is_last_known = cell is not view.emergency
+        if cell is None or (
+            old_alert and is_last_known and _is_older(cell.version, old_alert.version)
+        ):
+            if old_alert:
+                self._feed.set_item(replace(old_alert, is_last_known=True))
+            return
+        fix = radio.get_newest_cell("position")
+        position = fix.value if fix else old_alert.position if old_alert else None
+        alert = Alert(
+            view.address,
+            view.name,
+            cell.value.active,
+            cell.value.text,
+            cell.version,
+            self._get_write_time(cell, old_alert, request_time_s),
+            position if cell.value.active else None,
+            is_last_known,
+        )
+        if old_alert and is_last_known and old_alert.version == cell.version:
+            alert = replace(alert, is_dismissed=old_alert.is_dismissed)
+        self._feed.set_item(alert)
+
+    def _get_write_time(
+        self, cell: Cell[Any], old_cell: DatedCell | Alert | None, request_time_s: float
+    ) -> int | None:
+        """Date each version once, so that an unchanged cell is not published again."""
+        if old_cell and old_cell.version == cell.version and old_cell.written_at is not None:
+            return old_cell.written_at
+        if cell.age_s is None:
+            return None
+        return math.floor(convert_age_to_timestamp(cell.age_s, self._speed, request_time_s))
+
+
+def _is_older(version: Version, other: Version) -> bool:
+    return (version.epoch, version.sequence) < (other.epoch, other.sequence)

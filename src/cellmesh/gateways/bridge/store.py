@@ -1,0 +1,70 @@
+"""What a bridge must not forget at a restart, in one SQLite file."""
+
+import contextlib
+import sqlite3
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from cellmesh.errors import InputError
+from cellmesh.gateways.bridge.items import Alert, Request
+from cellmesh.gateways.web.database import open_database
+
+FORMAT_VERSION = 1
+TABLE_DEFINITIONS = ("records (key TEXT PRIMARY KEY, value BLOB NOT NULL)",)
+
+
+class Forwarded(msgspec.Struct, frozen=True, tag="forwarded"):
+    """The server has confirmed the inbox entry with `key`."""
+
+    key: str
+
+
+Record = Alert | Request | Forwarded
+
+
+class BridgeStore:
+    """Changes are buffered until a `flush` succeeds. Threads may share it."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._lock = threading.Lock()
+        self._changes: dict[str, Record | None] = {}
+
+    def read_records(self) -> list[Record]:
+        """Return them in the order of their first write."""
+        with self._open_database() as database:
+            rows = database.execute("SELECT value FROM records ORDER BY rowid")
+            decoder = msgspec.json.Decoder(Record)
+            return [decoder.decode(value) for (value,) in rows]
+
+    def set_record(self, key: str, record: Record | None) -> None:
+        with self._lock:
+            self._changes[key] = record
+
+    def flush(self) -> None:
+        """Raise `InputError` if the file cannot be written."""
+        with self._lock:
+            if not self._changes:
+                return
+            with self._open_database() as database:
+                for key, record in self._changes.items():
+                    if record is None:
+                        database.execute("DELETE FROM records WHERE key = ?", (key,))
+                    else:
+                        database.execute(
+                            "INSERT INTO records VALUES (?, ?) "
+                            "ON CONFLICT (key) DO UPDATE SET value = excluded.value",
+                            (key, msgspec.json.encode(record)),
+                        )
+            self._changes.clear()
+
+    @contextlib.contextmanager
+    def _open_database(self) -> Iterator[sqlite3.Connection]:
+        try:
+            with open_database(self._path, FORMAT_VERSION, TABLE_DEFINITIONS) as database:
+                yield database
+        except (OSError, sqlite3.Error, msgspec.DecodeError) as error:
+            raise InputError(f"cannot use {self._path}: {error}") from error

@@ -1,0 +1,1 @@
+"""A client of an MQTT 5 broker. It needs the extra `mqtt`."""

@@ -1,0 +1,1 @@
+"""A client of a TAK server. It needs the extra `tak`."""

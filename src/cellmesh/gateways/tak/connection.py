@@ -1,0 +1,77 @@
+"""One stream of Cursor-on-Target events, opened by pytak. Every failure raises `OSError`."""
+
+import asyncio
+import contextlib
+import logging
+import os
+from collections.abc import AsyncIterator, Callable, Iterable
+
+import pytak
+from lxml import etree
+from yarl import URL
+
+from cellmesh.gateways.bridge.bridge import SERVER_TIMEOUT_S
+from cellmesh.gateways.tak.events import PONG_TYPE
+
+EVENT_END = b"</event>"
+WINDOW_SIZE = 1000  # Events between two pings.
+
+logger = logging.getLogger(__name__)
+
+
+class TakConnection:
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._reader = reader
+        self._writer = writer
+        self._pong_event = asyncio.Event()
+
+    def write_event(self, event: bytes) -> None:
+        self._writer.write(event)
+
+    async def send_events(self, events: Iterable[bytes], ping: bytes) -> None:
+        """Return once the server has answered a ping that follows `events`.
+
+        The protocol has no other acknowledgement. `receive_events` must be running.
+        """
+        pending_events = [event for event in events if event]
+        for start_index in range(0, len(pending_events) or 1, WINDOW_SIZE):
+            self._pong_event.clear()
+            self._writer.write(b"".join([*pending_events[start_index:][:WINDOW_SIZE], ping]))
+            try:
+                async with asyncio.timeout(SERVER_TIMEOUT_S):
+                    await self._pong_event.wait()
+            except TimeoutError:
+                raise TimeoutError(f"no pong within timeout_s={SERVER_TIMEOUT_S:g}") from None
+
+    async def receive_events(self, handle_event: Callable[[etree._Element], None]) -> None:
+        """Skip an event that is malformed, or exceeds the stream's limit of 64 KiB."""
+        parser = etree.XMLParser(resolve_entities=False)
+        while True:
+            try:
+                data = await self._reader.readuntil(EVENT_END)
+                event = etree.fromstring(data[data.find(b"<event") :], parser)
+            except asyncio.IncompleteReadError:
+                raise ConnectionError("the connection was closed") from None
+            except asyncio.LimitOverrunError as error:
+                await self._reader.readexactly(error.consumed)
+            except etree.XMLSyntaxError as error:
+                logger.warning("Skipped an event that is malformed or over 64 KiB: %r", error.msg)
+            else:
+                if event.get("type") == PONG_TYPE:
+                    self._pong_event.set()
+                else:
+                    handle_event(event)
+
+
+@contextlib.asynccontextmanager
+async def open_connection(url: URL) -> AsyncIterator[TakConnection]:
+    settings = {k: v for k, v in os.environ.items() if k.startswith("PYTAK_TLS_")}
+    try:
+        async with asyncio.timeout(SERVER_TIMEOUT_S):
+            reader, writer = await pytak.protocol_factory(settings | {"COT_URL": str(url)})
+    except (SyntaxError, ValueError) as error:  # pytak's errors for certificates.
+        raise ConnectionError(f"{error} {error.__cause__ or ''}".strip()) from error
+    try:
+        yield TakConnection(reader, writer)
+    finally:
+        writer.transport.abort()

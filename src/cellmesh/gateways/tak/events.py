@@ -1,0 +1,238 @@
+"""The Cursor-on-Target events of each item.
+
+No UID has a dot: ATAK splits a chat's UID at dots, and takes the last part as the message's ID.
+"""
+
+import time
+from datetime import UTC, datetime
+from xml.etree.ElementTree import Element
+
+import pytak
+
+from cellmesh.client.model import InboxGap, Position
+from cellmesh.gateways.bridge.bridge import compute_identifier
+from cellmesh.gateways.bridge.items import Alert, DatedCell, Entry, Message, Radio, Request
+from cellmesh.gateways.follower import NodeLocator
+from cellmesh.gateways.presentation import (
+    describe_delay,
+    describe_gap,
+    format_position,
+    format_timestamp,
+    replace_control_characters,
+)
+
+UID_PREFIX = "cellmesh-"
+BROADCAST_ROOM = "All Chat Rooms"
+UNIT_TYPE = "a-f-G-U-C"
+TYPES_BY_KIND = {"vehicle": "a-f-G-E-V-C", "repeater": "a-f-G-I"}
+CHAT_TYPE = "b-t-f"
+ALERT_TYPE = "b-a-o-tbl"
+CANCEL_TYPE = "b-a-o-can"
+PING_TYPE = "t-x-c-t"
+PONG_TYPE = "t-x-c-t-r"
+REFRESH_INTERVAL_S = 60
+STALE_INTERVAL_S = 150  # It outlasts one missed refresh.
+CHAT_STALE_INTERVAL_S = 86_400
+COORDINATE_DIGIT_COUNT = 7
+
+
+class EventEncoder:
+    def __init__(self, locator: NodeLocator, channel: str) -> None:
+        self._locator = locator
+        self._channel = channel
+        self._mesh_prefix = UID_PREFIX + compute_identifier(locator.mesh_id)[:8]
+        self.gateway_uid = self._get_radio_uid(locator.address)
+
+    def encode_contact(self, radio: Radio | None, is_connected: bool) -> bytes:
+        """Only this event has `takv` and an endpoint: they name the user of the connection."""
+        fix = radio.get_newest_cell("position") if radio else None
+        remarks = f"Gateway to the mesh. Chat in {BROADCAST_ROOM} goes to {self._channel}."
+        return _encode_event(
+            self.gateway_uid,
+            UNIT_TYPE,
+            fix.value if fix else None,
+            _create_element("contact", callsign=self._locator.node_name, endpoint="*:-1:stcp"),
+            _create_element("__group", name="Cyan", role="RTO"),
+            _create_element("takv", platform="cellmesh", device="gateway", os="", version=""),
+            _create_element("remarks", remarks + ("" if is_connected else " Its node is down.")),
+        )
+
+    def encode_radio(self, radio: Radio, is_connected: bool) -> bytes:
+        """A last known position is stale from the start. Without any, the result is empty."""
+        if (fix := radio.get_newest_cell("position")) is None:
+            return b""
+        is_current = is_connected and "position" in radio.cells
+        callsign = radio.name
+        if (display_name := radio.get_newest_cell("display_name")) and (
+            display_name.value != radio.name
+        ):
+            callsign += f" ({display_name.value})"
+        remarks = [] if is_current else ["Last known, and possibly outdated."]
+        remarks.append(f"Fix: {_describe_write_time(fix)}.")
+        if status := radio.get_newest_cell("status"):
+            remarks.append(f"Status: {status.value}")
+        details = [
+            _create_element("contact", callsign=callsign),
+            _create_element("remarks", " ".join(remarks)),
+        ]
+        if telemetry := radio.cells.get("telemetry"):
+            details.append(_create_element("status", battery=str(telemetry.value.battery_percent)))
+        return _encode_event(
+            self._get_radio_uid(radio.address),
+            TYPES_BY_KIND.get(radio.kind, UNIT_TYPE),
+            fix.value,
+            *details,
+            start_time=fix.written_at,
+            stale_interval_s=STALE_INTERVAL_S if is_current else 0,
+        )
+
+    def encode_alert(self, alert: Alert) -> bytes:
+        radio_uid = self._get_radio_uid(alert.address)
+        uid = f"{radio_uid}-9-1-1"
+        if not alert.is_active:
+            cancellation = _create_element("emergency", alert.name, cancel="true")
+            return _encode_event(uid, CANCEL_TYPE, alert.position, cancellation)
+        remarks = f"Raised: {_describe_write_time(alert)}."
+        remarks += " The radio is not in contact." if alert.is_last_known else ""
+        remarks += "" if alert.position else " Its position is unknown."
+        return _encode_event(
+            uid,
+            ALERT_TYPE,
+            alert.position,
+            _create_element("link", uid=radio_uid, type=UNIT_TYPE, relation="p-p"),
+            _create_element("contact", callsign=f"{alert.name}-Alert"),
+            _create_element("emergency", alert.name, type="911 Alert"),
+            _create_element("remarks", f"{alert.text} {remarks}".lstrip()),
+        )
+
+    def encode_entry(self, entry: Entry) -> bytes:
+        item = entry.inbox_item
+        if isinstance(item, InboxGap):
+            return self._encode_chat(entry.key, describe_gap(item), sent_at=item.received_at)
+        labels = [
+            "URGENT" if item.urgent else None,
+            None if item.recipient == self._channel else f"to {item.recipient}",
+            describe_delay(item),
+        ]
+        text = "".join(f"[{label}] " for label in labels if label) + item.text
+        if item.position:
+            text += f" (sent from {format_position(item.position)})"
+        sender = (self._get_radio_uid(item.sender_address), item.sender)
+        sent_at = item.sent_at or item.received_at
+        return self._encode_chat(entry.key, text, sender, sent_at=sent_at, position=item.position)
+
+    def encode_outcome(self, request: Request) -> bytes:
+        """Tell the request's author of a delivery or a failure. Other states give no event."""
+        subject = "your request"
+        if isinstance(request.action, Message):
+            subject = f'"{request.action.text[:60]}" to {request.action.recipient[:60]}'
+        text = {
+            "refused": f"Not sent: {subject}. Reason: {request.error}",
+            "expired": f"Expired without a receipt: {subject}. Send it again if it still matters.",
+            "delivered": f"Delivered: {subject}.",
+        }.get(request.state)
+        if text is None:
+            return b""
+        uid, callsign = request.reply_to
+        return self.encode_notice(f"{request.key}/{request.state}", text, (uid, callsign))
+
+    def encode_notice(self, key: str, text: str, user: tuple[str, str]) -> bytes:
+        """`user` is a UID and a callsign."""
+        return self._encode_chat(key, text, recipient=user)
+
+    def encode_ping(self) -> bytes:
+        return _encode_event(f"{self.gateway_uid}-ping", PING_TYPE, None)
+
+    def _encode_chat(
+        self,
+        key: str,
+        text: str,
+        sender: tuple[str, str] | None = None,
+        recipient: tuple[str, str] = (BROADCAST_ROOM, BROADCAST_ROOM),
+        sent_at: float | None = None,
+        position: Position | None = None,
+    ) -> bytes:
+        sender_uid, sender_callsign = sender or (self.gateway_uid, self._locator.node_name)
+        room_id, room_name = recipient
+        message_id = compute_identifier(self._locator.mesh_id, key)
+        chat = _create_element(
+            "__chat",
+            parent="RootContactGroup",
+            groupOwner="false",
+            messageId=message_id,
+            chatroom=room_name,
+            id=room_id,
+            senderCallsign=sender_callsign,
+        )
+        chat.append(_create_element("chatgrp", uid0=sender_uid, uid1=room_id, id=room_id))
+        remarks = _create_element(
+            "remarks",
+            text,
+            source=f"BAO.F.ATAK.{sender_uid}",
+            to=room_id,
+            time=_format_time(sent_at or time.time()),
+        )
+        details = [chat, _create_element("link", uid=sender_uid, type=UNIT_TYPE, relation="p-p")]
+        if room_id != BROADCAST_ROOM:
+            details.append(routing := Element("marti"))
+            routing.append(_create_element("dest", callsign=room_name))
+        return _encode_event(
+            f"GeoChat.{sender_uid}.{room_id}.{message_id}",
+            CHAT_TYPE,
+            position,
+            *details,
+            remarks,
+            how="h-g-i-g-o",
+            event_time=sent_at,
+            stale_interval_s=CHAT_STALE_INTERVAL_S,
+        )
+
+    def _get_radio_uid(self, address: int) -> str:
+        return f"{self._mesh_prefix}-{address}"
+
+
+def _encode_event(
+    uid: str,
+    event_type: str,
+    position: Position | None,
+    *details: Element,
+    how: str = "m-g",
+    event_time: float | None = None,
+    start_time: float | None = None,
+    stale_interval_s: float = STALE_INTERVAL_S,
+) -> bytes:
+    """Both times default to now. By convention, a `position` of None is sent as 0, 0."""
+    now = time.time()
+    event_time = event_time or now
+    # pytak truncates a coordinate, so round it first.
+    coordinates = (position.latitude, position.longitude) if position else (0, 0)
+    latitude, longitude = (round(each, COORDINATE_DIGIT_COUNT) for each in coordinates)
+    event = pytak.cot_event(
+        uid=uid,
+        cot_type=event_type,
+        how=how,
+        point=pytak.cot_point(latitude, longitude, precision=COORDINATE_DIGIT_COUNT),
+        detail=pytak.cot_detail(*details, flow_tag=False),
+        extra_attrs={
+            "time": _format_time(event_time),
+            "start": _format_time(min(start_time or event_time, now)),
+            "stale": _format_time(now + stale_interval_s),
+        },
+    )
+    return bytes(pytak.serialize_cot(event))
+
+
+def _create_element(tag: str, text: str | None = None, /, **attributes: str) -> Element:
+    """XML 1.0 cannot hold most control characters, and a server disconnects at the first."""
+    element = Element(tag, {k: replace_control_characters(v) for k, v in attributes.items()})
+    if text:
+        element.text = "\n".join(map(replace_control_characters, text.split("\n")))
+    return element
+
+
+def _format_time(timestamp: float) -> str:
+    return datetime.fromtimestamp(timestamp, UTC).strftime("%Y-%m-%dT%H:%M:%S.%f")[:-3] + "Z"
+
+
+def _describe_write_time(cell: DatedCell | Alert) -> str:
+    return format_timestamp(cell.written_at) or "time unknown"
