@@ -8,7 +8,7 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from cellmesh.client.model import LateCells
+from cellmesh.client.model import Cell, LateCells, Place, Position, Version
 from cellmesh.gateways.bridge.feed import HISTORY_SIZE
 from tests.support.live_mesh import LiveMesh, wait_until
 from tests.support.mqtt_client import MqttClient
@@ -285,3 +285,24 @@ def test_live_mesh_with_full_ring_urgent_limit_and_lost_disk(tmp_path, broker):
 
         wait_until(lambda: len(list_received_texts()) > len(texts))
         assert list_received_texts() == ["from the lost disk", *texts]
+
+
+def test_places_stay_as_last_known_until_deleted_or_dismissed(stub_node, broker, gateway, client):
+    def create_cell(place_id, name):
+        place = Place(place_id, name, "hazard", "", (Position(39.4, -121.1),))
+        return Cell(place, Version(1, 7, place_id), 5)
+
+    places = {"place_0": create_cell(1, "Snag"), "place_1": create_cell(2, "Wires")}
+    stub_node.set_view(replace(stub_node.views[1], places=places))
+    assert (
+        client.wait_for_json("nodes/ana/places/2", is_last_known=False)["value"]["name"] == "Wires"
+    )
+    gateway.kill()
+    places["place_1"] = Cell(None, Version(1, 7, 3), 5)
+    gone_view = remove_cells(stub_node.views[1], "gone", 900)
+    stub_node.set_view(replace(gone_view, places={}, last_known=LateCells(places=places)))
+    gateway.start()
+    client.wait_for_text("nodes/ana/places/2", None)
+    client.wait_for_json("nodes/ana/places/1", is_last_known=True)
+    client.publish("dismiss", "snag")
+    client.wait_for_text("nodes/ana/places/1", None)

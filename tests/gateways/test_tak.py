@@ -222,3 +222,63 @@ def test_live_mesh(tmp_path, server):
         mesh.run_drill("start", "ana")
         user.wait_for_chat("Delivered")
         assert [item.text for item in ben.read_inbox()] == ["Dana: on our way"]
+
+
+def format_shape(uid, event_type, name, points):
+    links = "".join(f'<link point="{each},0.0"/>' for each in points)
+    return format_event(uid, event_type, f'{links}<contact callsign="{name}"/>', how="h-e")
+
+
+def format_deletion(uid, detail="<__forcedelete/>"):
+    return format_event(f"{uid}-x", "t-x-d-d", f'<link uid="{uid}" relation="none"/>{detail}')
+
+
+def test_places_in_both_directions(tmp_path, server):
+    ring = ["39.37,-121.02", "39.38,-121.02", "39.38,-121.01", "39.37,-121.02"]
+    with (
+        LiveMesh(tmp_path) as mesh,
+        BridgeGateway("tak", mesh.data_directory, "ana", server.url) as gateway,
+        TakUser(server) as user,
+        mesh.connect("ben") as ben,
+    ):
+
+        def get_imported_places():
+            return {p.place.name: p.place for p in ben.list_places() if p.owner == "ana"}
+
+        ben.set_place("DP 1", [(39.375, -121.025)], "drop_point", "water")
+        ben.set_place("Fire", [(39.37, -121.02), (39.38, -121.02), (39.38, -121.01)], "perimeter")
+        point = user.wait_for_marker("DP 1", "water [drop point, from ben]")
+        assert (point.etype, point.point.coords) == ("b-m-p-s-m", (39.375, -121.025))
+        links = user.wait_for_marker("Fire").detail.elm.findall("link")
+        assert [each.get("point").replace("000", "") for each in links] == ring
+
+        detail = '<contact callsign="Snag"/><remarks>leaning\ntree</remarks>'
+        user.send_text(format_event("m1", "a-h-G", detail, (39.371, -121.021)))
+        user.send_text(
+            format_event("track", "a-f-A", '<contact callsign="N1"/>', (39, -121), "m-g")
+        )
+        user.send_text(format_shape("s1", "u-d-f", "Zone", ring))
+        user.send_text(format_shape("s2", "u-d-f", "Line", ring[:3]))
+        user.send_text(format_shape("s3", "u-d-r", "Box", [*ring[:3], "39.37,-121.01"]))
+        user.send_text(format_shape("s4", "u-d-f", "Z" * 31, ring))
+        user.wait_for_chat('Not sent: the place "Line". Reason: a place must be a point')
+        user.wait_for_chat('Not sent: the place "ZZZ')
+        wait_until(lambda: set(get_imported_places()) == {"Snag", "Zone", "Box"})
+        snag = get_imported_places()["Snag"]
+        assert (snag.note, snag.points) == ("leaning tree", (Position(39.371, -121.021),))
+        assert len(get_imported_places()["Zone"].points) == 3
+
+        user.send_text(format_deletion("s3", detail="") + format_deletion("s1"))
+        user.send_gateway_chat("delete Snag")
+        wait_until(lambda: set(get_imported_places()) == {"Box"})
+
+        gateway.stop()
+        ben.delete_place("DP 1")
+        gateway.start()  # taky still holds the deleted markers, and sends them again.
+        deletion = user.wait_for_event(lambda event: event.etype == "t-x-d-d")
+        assert find_detail(deletion, "link")["uid"] == point.uid
+        user.send_text(format_shape("s5", "u-d-f", "Last", ring))
+        wait_until(lambda: "Last" in get_imported_places())
+        assert set(get_imported_places()) == {"Box", "Last"}
+        callsigns = {find_detail(event, "contact").get("callsign") for event in user.events}
+        assert not callsigns & {"Snag", "Zone", "Box"}

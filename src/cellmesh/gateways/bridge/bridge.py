@@ -16,6 +16,7 @@ from cellmesh.gateways.bridge.reader import NodeReader
 from cellmesh.gateways.bridge.store import BridgeStore
 from cellmesh.gateways.bridge.writer import NodeWriter
 from cellmesh.gateways.follower import NodeLocator
+from cellmesh.gateways.place_log import PlaceLog
 from cellmesh.scenario.names import get_lookup_key
 from cellmesh.storage.files import create_private_directory
 
@@ -28,7 +29,9 @@ class Bridge:
         self.locator = locator
         self.feed = Feed(BridgeStore(locator.get_state_path(kind, "sqlite")))
         self.writer = NodeWriter(locator, self.feed)
-        self.reader = NodeReader(locator, self.feed, self.writer.wake)
+        self._place_log = PlaceLog(locator.get_state_path(f"{kind}-places", "json"))
+        self.reader = NodeReader(locator, self.feed, self._place_log, self.writer.wake)
+        self.reader.update_markers()
         self._disk_log = OutageLog("the disk")
 
     def save_state(self) -> bool:
@@ -45,16 +48,29 @@ class Bridge:
         self.feed.confirm_items(items)
         self.save_state()
 
-    def dismiss_alert(self, name: str) -> None:
-        """Raise `InputError` unless the radio `name` has an emergency and is out of contact."""
+    def dismiss_last_known(self, name: str) -> None:
+        """Dismiss the emergency of the radio `name`, or else the last known places of that name.
+
+        Raise `InputError` if there is none, or if the node vouches for it.
+        """
+        lookup_key = get_lookup_key(name)
         with self.feed.lock:
             for alert in self.feed.list_items(Alert):
-                if alert.is_set and get_lookup_key(alert.name) == get_lookup_key(name):
+                if alert.is_set and get_lookup_key(alert.name) == lookup_key:
                     if not alert.is_last_known:
                         raise InputError(f"{alert.name} is in contact, so only it can clear that")
                     self.feed.set_item(replace(alert, is_dismissed=True))
                     return
-        raise InputError(f"no radio named {name[:80]!r} has an emergency")
+        places = [
+            each
+            for each in self._place_log.list_places()
+            if each.is_last_known and get_lookup_key(each.place.name) == lookup_key
+        ]
+        if not places:
+            raise InputError(f"{name[:80]!r} names no emergency and no last known place")
+        for place in places:
+            self._place_log.dismiss_place(*place.key)
+        self.reader.update_markers()
 
 
 @contextlib.contextmanager

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 from typing import TypeVar
 
 from cellmesh.gateways.bridge.items import Alert, Entry, Eviction, Item, Request
-from cellmesh.gateways.bridge.store import BridgeStore, Forwarded
+from cellmesh.gateways.bridge.store import BridgeStore, Forwarded, Record
 
 # Of forwarded inbox entries, and of finished requests. It is below mosquitto's default queue of
 # 1,000 messages, so a new subscriber gets all of them.
@@ -46,7 +46,7 @@ class Feed:
             if table.get(item.key) == item:
                 return
             table[item.key] = self._changes[item.key] = item
-            if isinstance(item, Alert | Request):
+            if isinstance(item, Record):
                 self.store.set_record(item.key, item)
             self.handle_change()
 

@@ -5,6 +5,7 @@ from typing import Any, Literal
 from msgspec import Struct
 
 from cellmesh.client.model import CellName, InboxItem, Position, Version
+from cellmesh.gateways.place_log import LoggedPlace
 from cellmesh.gateways.presentation import get_inbox_key
 
 
@@ -62,6 +63,31 @@ class Alert(Struct, frozen=True, tag="alert"):
         return self.is_set and not self.is_dismissed
 
 
+class Marker(Struct, frozen=True):
+    """A place. A deleted or dismissed one stays, for the clients that missed its end."""
+
+    logged: LoggedPlace
+
+    @property
+    def key(self) -> str:
+        return f"place/{self.logged.owner_address}/{self.logged.place.place_id}"
+
+    @property
+    def is_active(self) -> bool:
+        return not (self.logged.is_deleted or self.logged.is_dismissed)
+
+
+class PlaceImport(Struct, frozen=True, tag="place_import"):
+    """One of the node's own places came from the server, in an event of `event_time`."""
+
+    place_id: int
+    event_time: float
+
+    @property
+    def key(self) -> str:
+        return f"import/{self.place_id}"
+
+
 class Entry(Struct, frozen=True):
     inbox_item: InboxItem
 
@@ -77,6 +103,18 @@ class Message(Struct, frozen=True, tag="message", forbid_unknown_fields=True):
     confirm: bool = False
 
 
+class PlaceWrite(Struct, frozen=True, tag="place_write"):
+    place_id: int
+    name: str
+    note: str
+    points: tuple[Position, ...]
+
+
+class PlaceDeletion(Struct, frozen=True, tag="place_deletion"):
+    name: str | None = None
+    place_id: int | None = None
+
+
 RequestState = Literal["queued", "refused", "pending", "acknowledged", "delivered", "expired"]
 
 
@@ -85,7 +123,7 @@ class Request(Struct, frozen=True, tag="request"):
 
     request_id: str  # Equal for a repeat. It is the message's idempotency key.
     reply_to: tuple[str, ...]  # Tells the gateway where to report `state`.
-    action: Message | None  # None if the request is malformed.
+    action: Message | PlaceWrite | PlaceDeletion | None  # None if the request is malformed.
     state: RequestState = "queued"
     error: str | None = None
     message_id: str | None = None
@@ -106,4 +144,4 @@ class Eviction(Struct, frozen=True):
         return self.item.key
 
 
-Item = NodeStatus | Radio | Alert | Entry | Request | Eviction
+Item = NodeStatus | Radio | Alert | Marker | PlaceImport | Entry | Request | Eviction

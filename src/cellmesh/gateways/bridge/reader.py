@@ -17,22 +17,31 @@ from cellmesh.client.model import (
     LateCells,
     NodeInfo,
     NodeView,
-    Version,
 )
+from cellmesh.client.places import get_version_order
 from cellmesh.gateways.bridge.feed import Feed
-from cellmesh.gateways.bridge.items import Alert, DatedCell, Entry, NodeStatus, Radio
+from cellmesh.gateways.bridge.items import Alert, DatedCell, Entry, Marker, NodeStatus, Radio
 from cellmesh.gateways.bridge.outage_log import OutageLog
 from cellmesh.gateways.follower import InboxPosition, NodeFollower, NodeLocator
+from cellmesh.gateways.place_log import PlaceLog
 from cellmesh.gateways.presentation import convert_age_to_timestamp, get_emergency_cell
 
 RADIO_CELL_NAMES: tuple[CellName, ...] = ("display_name", "position", "telemetry", "status")
 
 
 class NodeReader(NodeFollower):
-    def __init__(self, locator: NodeLocator, feed: Feed, handle_write: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        locator: NodeLocator,
+        feed: Feed,
+        place_log: PlaceLog,
+        handle_write: Callable[[], None],
+    ) -> None:
         """`handle_write` is called whenever the state of one of the node's writes may differ."""
         super().__init__(locator, ("nodes", "inbox", "writes"))
         self._feed = feed
+        self._place_log = place_log
+        self._place_revision = -1
         self._handle_write = handle_write
         self._speed = 1.0
         self._outage_log = OutageLog(f"node {locator.node_name!r}")
@@ -55,6 +64,7 @@ class NodeReader(NodeFollower):
         elif isinstance(change, NodeView):  # The last timer may have read a newer view.
             request_time_s = time.monotonic()
             self._update_radio(node.get_node(change.name), request_time_s)
+            self.update_markers()
         else:
             self._handle_write()
 
@@ -73,6 +83,22 @@ class NodeReader(NodeFollower):
             for alert in self._feed.list_items(Alert):
                 if alert.name not in names:
                     self._feed.set_item(replace(alert, is_last_known=True))
+        self.update_markers()
+
+    def update_markers(self) -> None:
+        """Copy the place log into the feed. Any thread may call it."""
+        log = self._place_log
+        log.flush()
+        with self._feed.lock:
+            if log.revision == self._place_revision:
+                return
+            self._place_revision = log.revision
+            markers = {
+                each.key: Marker(replace(each.logged, is_dismissed=True))
+                for each in self._feed.list_items(Marker)
+            } | {each.key: each for each in map(Marker, log.list_deletions() + log.list_places())}
+            for marker in markers.values():
+                self._feed.set_item(marker)
 
     def _resume_subscription(self, node: NodeClient, info: NodeInfo) -> Subscription:
         """Read the whole inbox at once: only then can the feed tell which entries are history."""
@@ -99,6 +125,9 @@ class NodeReader(NodeFollower):
         cells, last_known = convert_cells(view), convert_cells(view.last_known)
         radio = Radio(view.address, view.name, view.kind, view.state, cells, last_known)
         self._feed.set_item(radio)
+        self._place_log.record_view(
+            view, lambda age_s: convert_age_to_timestamp(age_s, self._speed, request_time_s)
+        )
         with self._feed.lock:
             self._update_alert(view, radio, request_time_s)
 
@@ -108,7 +137,9 @@ class NodeReader(NodeFollower):
         cell = get_emergency_cell(view)
         is_last_known = cell is not view.emergency
         if cell is None or (
-            old_alert and is_last_known and _is_older(cell.version, old_alert.version)
+            old_alert
+            and is_last_known
+            and get_version_order(cell.version) < get_version_order(old_alert.version)
         ):
             if old_alert:
                 self._feed.set_item(replace(old_alert, is_last_known=True))
@@ -138,7 +169,3 @@ class NodeReader(NodeFollower):
         if cell.age_s is None:
             return None
         return math.floor(convert_age_to_timestamp(cell.age_s, self._speed, request_time_s))
-
-
-def _is_older(version: Version, other: Version) -> bool:
-    return (version.epoch, version.sequence) < (other.epoch, other.sequence)

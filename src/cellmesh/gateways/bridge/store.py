@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from cellmesh.errors import InputError
-from cellmesh.gateways.bridge.items import Alert, Request
+from cellmesh.gateways.bridge.items import Alert, PlaceImport, Request
 from cellmesh.gateways.web.database import open_database
 
 FORMAT_VERSION = 1
@@ -22,7 +22,7 @@ class Forwarded(msgspec.Struct, frozen=True, tag="forwarded"):
     key: str
 
 
-Record = Alert | Request | Forwarded
+Record = Alert | PlaceImport | Request | Forwarded
 
 
 class BridgeStore:

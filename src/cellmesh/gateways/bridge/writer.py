@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from cellmesh.client import NodeClient, RequestRefusedError, UnavailableError
 from cellmesh.client.model import Position, SentMessage
 from cellmesh.gateways.bridge.feed import Feed
-from cellmesh.gateways.bridge.items import Message, Request
+from cellmesh.gateways.bridge.items import Message, PlaceDeletion, PlaceWrite, Request
 from cellmesh.gateways.follower import NodeLocator
 
 RETRY_INTERVAL_S = 1.0
@@ -74,7 +74,9 @@ class NodeWriter:
     def _advance_requests(self, node: NodeClient, requests: list[Request]) -> None:
         is_ring_full = False
         for request in sorted(requests, key=lambda each: not _is_urgent(each)):
-            assert request.action is not None
+            if isinstance(request.action, PlaceWrite | PlaceDeletion):
+                self._feed.set_item(_write_place(node, request, request.action))
+                continue
             if request.message_id:
                 request = _follow_request(node, request)
             if request.state == "queued" and not is_ring_full:
@@ -94,6 +96,17 @@ def _is_urgent(request: Request) -> bool:
 def _refuse_request(request: Request, reason: str) -> Request:
     logger.warning("Refused a request from %r: %r", request.reply_to[-1], reason)
     return replace(request, state="refused", error=reason, is_finished=True)
+
+
+def _write_place(node: NodeClient, request: Request, action: PlaceWrite | PlaceDeletion) -> Request:
+    try:
+        if isinstance(action, PlaceWrite):
+            node.set_place(action.name, action.points, note=action.note, place_id=action.place_id)
+        else:
+            node.delete_place(action.name, action.place_id)
+    except RequestRefusedError as error:
+        return _refuse_request(request, str(error))
+    return replace(request, state="pending", is_finished=True)
 
 
 def _send_message(node: NodeClient, request: Request) -> SentMessage:

@@ -140,7 +140,7 @@ class BrokerSession:
             return True
         if root_level == "dismiss":
             try:
-                self._bridge.dismiss_alert(payload.decode(errors="replace"))
+                self._bridge.dismiss_last_known(payload.decode(errors="replace"))
             except InputError as error:
                 logger.warning("Refused a dismissal: %s", error)
         elif root_level == "send":

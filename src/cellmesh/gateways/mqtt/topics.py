@@ -1,17 +1,18 @@
 """The retained topics of each item, without the prefix. An empty payload clears a topic."""
 
+import math
 from urllib.parse import quote
 
 import msgspec
 
-from cellmesh.gateways.bridge.items import Alert, Entry, NodeStatus, Radio, Request
+from cellmesh.gateways.bridge.items import Alert, Entry, Item, Marker, NodeStatus, Radio, Request
 from cellmesh.gateways.bridge.reader import RADIO_CELL_NAMES
 
 STATUS_TOPIC = "status"
 OWNED_TOPIC_FILTERS = ("nodes/#", "inbox/+", "sent/+")
 
 
-def encode_item(item: NodeStatus | Radio | Alert | Entry | Request) -> dict[str, bytes]:
+def encode_item(item: Item) -> dict[str, bytes]:
     match item:
         case NodeStatus():
             return {STATUS_TOPIC: b"online" if item.is_connected else b"node_down"}
@@ -32,12 +33,22 @@ def encode_item(item: NodeStatus | Radio | Alert | Entry | Request) -> dict[str,
             }
             payload = _encode_value(cell if item.is_active else None)
             return {_get_node_topic(item.name, "emergency"): payload}
+        case Marker(logged=logged):
+            cell = {
+                "value": logged.place,
+                "version": logged.version,
+                "written_at": logged.written_at and math.floor(logged.written_at),
+                "is_last_known": logged.is_last_known,
+            }
+            topic = _get_node_topic(logged.owner, f"places/{logged.place.place_id}")
+            return {topic: _encode_value(cell if item.is_active else None)}
         case Entry():
             return {item.key: _encode_value(item.inbox_item)}
         case Request():
             result = {"state": item.state, "error": item.error, "message_id": item.message_id}
             fields = msgspec.structs.asdict(item.action) if item.action else {}
             return {f"sent/{item.reply_to[0]}": _encode_value(result | fields)}
+    return {}
 
 
 def _get_node_topic(node_name: str, level: str) -> str:

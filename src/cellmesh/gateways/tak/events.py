@@ -3,6 +3,7 @@
 No UID has a dot: ATAK splits a chat's UID at dots, and takes the last part as the message's ID.
 """
 
+import statistics
 import time
 from datetime import UTC, datetime
 from xml.etree.ElementTree import Element
@@ -11,7 +12,16 @@ import pytak
 
 from cellmesh.client.model import InboxGap, Position
 from cellmesh.gateways.bridge.bridge import compute_identifier
-from cellmesh.gateways.bridge.items import Alert, DatedCell, Entry, Message, Radio, Request
+from cellmesh.gateways.bridge.items import (
+    Alert,
+    DatedCell,
+    Entry,
+    Marker,
+    Message,
+    PlaceWrite,
+    Radio,
+    Request,
+)
 from cellmesh.gateways.follower import NodeLocator
 from cellmesh.gateways.presentation import (
     describe_delay,
@@ -28,11 +38,21 @@ TYPES_BY_KIND = {"vehicle": "a-f-G-E-V-C", "repeater": "a-f-G-I"}
 CHAT_TYPE = "b-t-f"
 ALERT_TYPE = "b-a-o-tbl"
 CANCEL_TYPE = "b-a-o-can"
+POINT_TYPE = "b-m-p-s-m"
+POLYGON_TYPE = "u-d-f"
+DELETION_TYPE = "t-x-d-d"
 PING_TYPE = "t-x-c-t"
 PONG_TYPE = "t-x-c-t-r"
 REFRESH_INTERVAL_S = 60
 STALE_INTERVAL_S = 150  # It outlasts one missed refresh.
-CHAT_STALE_INTERVAL_S = 86_400
+LONG_STALE_INTERVAL_S = 7 * 86_400  # Of chat and places, which outlast the gateway.
+COLORS_BY_CATEGORY = {
+    "drop_point": 0x0080FF,
+    "hazard": 0xFF8000,
+    "perimeter": 0xFF0000,
+    "safety_zone": 0x00C000,
+}
+DEFAULT_COLOR = 0xFFFFFF
 COORDINATE_DIGIT_COUNT = 7
 
 
@@ -105,6 +125,41 @@ class EventEncoder:
             _create_element("remarks", f"{alert.text} {remarks}".lstrip()),
         )
 
+    def encode_marker(self, marker: Marker) -> bytes:
+        logged, place = marker.logged, marker.logged.place
+        uid = f"{self._get_radio_uid(logged.owner_address)}-place-{place.place_id}"
+        event_type = POINT_TYPE if len(place.points) == 1 else POLYGON_TYPE
+        if not marker.is_active:
+            link = _create_element("link", uid=uid, type=event_type, relation="none")
+            return _encode_event(f"{uid}-end", DELETION_TYPE, None, link, Element("__forcedelete"))
+        remarks = f"{place.note} [{place.category.replace('_', ' ')}, from {logged.owner}"
+        remarks += ", last known]" if logged.is_last_known else "]"
+        details = [
+            _create_element("contact", callsign=place.name),
+            _create_element("remarks", remarks.lstrip()),
+        ]
+        color = COLORS_BY_CATEGORY.get(place.category, DEFAULT_COLOR)
+        opaque_color = str(color - 2**24)  # ARGB, as a signed 32-bit integer.
+        if event_type == POINT_TYPE:
+            details.append(_create_element("color", argb=opaque_color))
+        else:
+            details += [
+                *(  # A repeat of the first vertex closes the ring.
+                    _create_element("link", point=f"{each.latitude:.5f},{each.longitude:.5f}")
+                    for each in (*place.points, place.points[0])
+                ),
+                _create_element("strokeColor", value=opaque_color),
+                _create_element("strokeWeight", value="3.0"),
+                _create_element("fillColor", value=str(0x40 << 24 | color)),
+            ]
+        centre = Position(
+            statistics.fmean(each.latitude for each in place.points),
+            statistics.fmean(each.longitude for each in place.points),
+        )
+        return _encode_event(
+            uid, event_type, centre, *details, how="h-e", stale_interval_s=LONG_STALE_INTERVAL_S
+        )
+
     def encode_entry(self, entry: Entry) -> bytes:
         item = entry.inbox_item
         if isinstance(item, InboxGap):
@@ -126,6 +181,8 @@ class EventEncoder:
         subject = "your request"
         if isinstance(request.action, Message):
             subject = f'"{request.action.text[:60]}" to {request.action.recipient[:60]}'
+        elif isinstance(request.action, PlaceWrite):
+            subject = f'the place "{request.action.name[:60]}"'
         text = {
             "refused": f"Not sent: {subject}. Reason: {request.error}",
             "expired": f"Expired without a receipt: {subject}. Send it again if it still matters.",
@@ -137,8 +194,12 @@ class EventEncoder:
         return self.encode_notice(f"{request.key}/{request.state}", text, (uid, callsign))
 
     def encode_notice(self, key: str, text: str, user: tuple[str, str]) -> bytes:
-        """`user` is a UID and a callsign."""
-        return self._encode_chat(key, text, recipient=user)
+        """`user` is a UID and a callsign. A drawing may name no author: then all users get it."""
+        return (
+            self._encode_chat(key, text, recipient=user)
+            if user[0]
+            else self._encode_chat(key, text)
+        )
 
     def encode_ping(self) -> bytes:
         return _encode_event(f"{self.gateway_uid}-ping", PING_TYPE, None)
@@ -184,7 +245,7 @@ class EventEncoder:
             remarks,
             how="h-g-i-g-o",
             event_time=sent_at,
-            stale_interval_s=CHAT_STALE_INTERVAL_S,
+            stale_interval_s=LONG_STALE_INTERVAL_S,
         )
 
     def _get_radio_uid(self, address: int) -> str:

@@ -9,11 +9,22 @@ from lxml.etree import _Element as Element
 from yarl import URL
 
 from cellmesh.gateways.bridge.bridge import RECONNECT_INTERVAL_S, Bridge
-from cellmesh.gateways.bridge.items import Alert, Entry, Eviction, Item, NodeStatus, Radio, Request
+from cellmesh.gateways.bridge.items import (
+    Alert,
+    Entry,
+    Eviction,
+    Item,
+    Marker,
+    NodeStatus,
+    PlaceImport,
+    Radio,
+    Request,
+)
 from cellmesh.gateways.bridge.outage_log import OutageLog
 from cellmesh.gateways.tak.connection import TakConnection, open_connection
 from cellmesh.gateways.tak.events import REFRESH_INTERVAL_S, UID_PREFIX, EventEncoder
-from cellmesh.gateways.tak.receiver import EventReceiver, get_timestamp, is_user_report
+from cellmesh.gateways.tak.parsing import get_timestamp, is_user_report
+from cellmesh.gateways.tak.receiver import EventReceiver
 
 DEFAULT_PORTS = {"tcp": 8087, "tls": 8089}
 PING_INTERVAL_S = 15
@@ -30,8 +41,8 @@ async def serve_server(
         try:
             async with open_connection(url) as connection:
                 await TakSession(bridge, encoder, receiver, connection).run(outage_log)
-        except* OSError as errors:
-            outage_log.report_failure(errors.exceptions[0])
+        except OSError as error:
+            outage_log.report_failure(error)
         bridge.save_state()
         await asyncio.sleep(RECONNECT_INTERVAL_S)
 
@@ -59,12 +70,19 @@ class TakSession:
     async def run(self, outage_log: OutageLog) -> None:
         loop = asyncio.get_running_loop()
         self._feed.handle_change = lambda: loop.call_soon_threadsafe(self._wake_event.set)
+        # `gather` and `TaskGroup` drop a cancellation that coincides with a task's failure.
+        tasks = [
+            asyncio.create_task(self._send_changes(outage_log)),
+            asyncio.create_task(self._connection.receive_events(self._handle_event)),
+        ]
         try:
-            async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._send_changes(outage_log))
-                tasks.create_task(self._connection.receive_events(self._handle_event))
+            ended_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
+            ended_tasks.pop().result()
         finally:
             self._feed.handle_change = lambda: None
+            for task in tasks:
+                if not task.cancel() and not task.cancelled():
+                    task.exception()  # Otherwise asyncio logs it as never retrieved.
 
     def _handle_event(self, event: Element) -> None:
         uid, now_s = event.get("uid", ""), time.monotonic()
@@ -82,7 +100,6 @@ class TakSession:
         while True:
             self._wake_event.clear()
             old_status, status = status, self._feed.get_item(NodeStatus, "status")
-            is_connected = status is not None and status.is_connected
             # The history is in the feed only once the node has been read.
             is_replay = self._has_new_user and status is not None
             is_refresh = is_replay or status != old_status or time.monotonic() >= refresh_time_s
@@ -92,9 +109,9 @@ class TakSession:
                 self._sent_states.clear()
             if is_refresh:
                 refresh_time_s = time.monotonic() + REFRESH_INTERVAL_S
-                events.append(self._encode_contact(is_connected))
+                events.append(self._encode_contact(status))
             items = self._feed.take_changes(include_unchanged=is_refresh)
-            events += [self._encode_item(item, is_connected, is_replay) for item in items]
+            events += [self._encode_item(item, status, is_replay) for item in items]
             await self._connection.send_events(events, self._encoder.encode_ping())
             self._bridge.confirm_items(items)
             outage_log.report_recovery()
@@ -102,17 +119,19 @@ class TakSession:
                 async with asyncio.timeout(PING_INTERVAL_S):
                     await self._wake_event.wait()
 
-    def _encode_contact(self, is_connected: bool) -> bytes:
+    def _encode_contact(self, status: NodeStatus | None) -> bytes:
         radio = self._feed.get_item(Radio, f"radio/{self._bridge.locator.node_name}")
-        return self._encoder.encode_contact(radio, is_connected)
+        return self._encoder.encode_contact(radio, status is not None and status.is_connected)
 
-    def _encode_item(self, item: Item, is_connected: bool, is_replay: bool) -> bytes:
+    def _encode_item(self, item: Item, status: NodeStatus | None, is_replay: bool) -> bytes:
         """The result is empty if the server needs nothing. A refresh repeats what goes stale."""
         match item:
             case Radio(address=self._bridge.locator.address):
-                return self._encode_contact(is_connected)
-            case Radio():
-                return self._encoder.encode_radio(item, is_connected)
+                return self._encode_contact(status)
+            case Radio() if status:
+                return self._encoder.encode_radio(item, status.is_connected)
+            case Marker() if self._record_state(item.key, item) and not self._is_imported(item):
+                return self._encoder.encode_marker(item)
             case Alert() if self._record_state(item.key, item.is_active) or item.is_active:
                 return self._encoder.encode_alert(item)
             case Entry() if is_replay or not self._feed.is_forwarded(item):
@@ -122,6 +141,12 @@ class TakSession:
             case Eviction():
                 self._sent_states.pop(item.key, None)
         return b""
+
+    def _is_imported(self, marker: Marker) -> bool:
+        """TAK users already have such a place, under its original UID."""
+        address, place_id = marker.logged.key
+        is_own = address == self._bridge.locator.address
+        return is_own and self._feed.get_item(PlaceImport, f"import/{place_id}") is not None
 
     def _record_state(self, key: str, state: object) -> bool:
         """Return whether it differs from the last one that was sent."""
