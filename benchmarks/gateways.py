@@ -164,10 +164,8 @@ def measure_web_gateway(gateway: Gateway, node: StubNode) -> None:
         print_durations("Search keystroke until painted", page.evaluate(SEARCH_SCRIPT))
 
 
-@click.command()
-@click.argument("scenario_source", metavar="SCENARIO")
-def main(scenario_source: str) -> None:
-    views = [
+def create_scenario_views(scenario_source: str) -> list[NodeView]:
+    return [
         create_view(
             address,
             node.name,
@@ -177,6 +175,12 @@ def main(scenario_source: str) -> None:
         )
         for address, node in enumerate(load_scenario(scenario_source).nodes)
     ]
+
+
+@click.command()
+@click.argument("scenario_source", metavar="SCENARIO")
+def main(scenario_source: str) -> None:
+    views = create_scenario_views(scenario_source)
     with tempfile.TemporaryDirectory() as directory, StubNode(Path(directory), views) as node:
         with run_gateway("meshtastic", directory, node.name) as gateway:
             measure_meshtastic_gateway(gateway)

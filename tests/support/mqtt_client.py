@@ -1,6 +1,7 @@
 """An MQTT 3.1.1 client that records the topics under one prefix."""
 
 import json
+import socket
 import threading
 
 from paho.mqtt.client import Client
@@ -20,6 +21,7 @@ class MqttClient:
         subscribed_event = threading.Event()
         self._client.on_subscribe = lambda *_: subscribed_event.set()
         self._client.connect("127.0.0.1", broker.port)
+        self._client.socket().setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._client.subscribe(f"{prefix}/#")
         self._client.loop_start()
         assert subscribed_event.wait(TIMEOUT_S)

@@ -60,9 +60,8 @@ class BridgeGateway(Process):
 
     def __exit__(self, exception_type, *exception_info):
         exit_status = self.stop()
-        print(self.read_log())
-        assert "Traceback" not in self.read_log()
-        assert exception_type or exit_status == 0
+        assert "Traceback" not in self.read_log(), self.read_log()
+        assert exception_type or exit_status == 0, self.read_log()
 
 
 class Server(Process):

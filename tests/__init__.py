@@ -1,0 +1,1 @@
+"""A regular package: taky installs one named `tests`, which would shadow a namespace package."""
