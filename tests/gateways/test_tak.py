@@ -100,6 +100,8 @@ def test_tak_emergency_is_one_urgent_message_until_it_is_cancelled(stub_node, us
         ("#all", "TAK user Dana cancelled the emergency", False),
         ("#all", "EMERGENCY of TAK user Dana (911 Alert) at an unknown position", True),
     ]
+    stub_node.set_message_state(2, "acknowledged")
+    user.wait_for_chat("Another radio holds your emergency")
 
 
 def test_emergency_of_a_dead_radio_stays_until_it_is_dismissed(stub_node, server, user):

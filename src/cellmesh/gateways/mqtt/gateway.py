@@ -149,7 +149,7 @@ class BrokerSession:
             self._listed_payloads[topic] = payload
             return True
         is_saved = self._bridge.save_state()
-        if is_saved and client_request_id:
+        if is_saved and topic.startswith("send/"):
             self._stored_request_topics.put(topic)
             self._wake_event.set()
         return is_saved

@@ -3,7 +3,6 @@
 No UID has a dot: ATAK splits a chat's UID at dots, and takes the last part as the message's ID.
 """
 
-import statistics
 import time
 from datetime import UTC, datetime
 from xml.etree.ElementTree import Element
@@ -24,6 +23,7 @@ from cellmesh.gateways.bridge.items import (
 )
 from cellmesh.gateways.follower import NodeLocator
 from cellmesh.gateways.presentation import (
+    compute_centre,
     describe_delay,
     describe_gap,
     format_position,
@@ -43,6 +43,7 @@ POLYGON_TYPE = "u-d-f"
 DELETION_TYPE = "t-x-d-d"
 PING_TYPE = "t-x-c-t"
 PONG_TYPE = "t-x-c-t-r"
+ALERT_TEXT_PREFIX = "EMERGENCY of TAK user "
 REFRESH_INTERVAL_S = 60
 STALE_INTERVAL_S = 150  # It outlasts one missed refresh.
 LONG_STALE_INTERVAL_S = 7 * 86_400  # Of chat and places, which outlast the gateway.
@@ -152,10 +153,7 @@ class EventEncoder:
                 _create_element("strokeWeight", value="3.0"),
                 _create_element("fillColor", value=str(0x40 << 24 | color)),
             ]
-        centre = Position(
-            statistics.fmean(each.latitude for each in place.points),
-            statistics.fmean(each.longitude for each in place.points),
-        )
+        centre = compute_centre(place)
         return _encode_event(
             uid, event_type, centre, *details, how="h-e", stale_interval_s=LONG_STALE_INTERVAL_S
         )
@@ -177,15 +175,17 @@ class EventEncoder:
         return self._encode_chat(entry.key, text, sender, sent_at=sent_at, position=item.position)
 
     def encode_outcome(self, request: Request) -> bytes:
-        """Tell the request's author of a delivery or a failure. Other states give no event."""
-        subject = "your request"
+        """Tell the request's author of a failure, a delivery, or an emergency's acknowledgement."""
+        subject, is_alert = "your request", False
         if isinstance(request.action, Message):
             subject = f'"{request.action.text[:60]}" to {request.action.recipient[:60]}'
+            is_alert = request.action.text.startswith(ALERT_TEXT_PREFIX)
         elif isinstance(request.action, PlaceWrite):
             subject = f'the place "{request.action.name[:60]}"'
         text = {
             "refused": f"Not sent: {subject}. Reason: {request.error}",
             "expired": f"Expired without a receipt: {subject}. Send it again if it still matters.",
+            "acknowledged": "Another radio holds your emergency." if is_alert else None,
             "delivered": f"Delivered: {subject}.",
         }.get(request.state)
         if text is None:

@@ -12,6 +12,7 @@ from cellmesh.gateways.bridge.bridge import Bridge, compute_identifier
 from cellmesh.gateways.bridge.items import Message, PlaceDeletion, PlaceImport, PlaceWrite, Request
 from cellmesh.gateways.presentation import format_position, truncate_text
 from cellmesh.gateways.tak.events import (
+    ALERT_TEXT_PREFIX,
     BROADCAST_ROOM,
     CANCEL_TYPE,
     CHAT_TYPE,
@@ -118,7 +119,7 @@ class EventReceiver:
         else:
             position = get_position(event)
             kind = truncate_text(get_detail(event, "emergency", "type"), MAX_CALLSIGN_SIZE_BYTES)
-            text = f"EMERGENCY of TAK user {user[1]} ({kind or 'alert'}) at "
+            text = f"{ALERT_TEXT_PREFIX}{user[1]} ({kind or 'alert'}) at "
             text += format_position(position) if position else "an unknown position"
             message = Message(self._channel, text, urgent=True)
         request_id = compute_identifier("tak", uid, event_type, event.get("time", ""))

@@ -4,6 +4,7 @@ import contextlib
 import csv
 import io
 import math
+import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -21,6 +22,8 @@ from cellmesh.scenario.table import escape_formula
 from cellmesh.storage.files import PRIVATE_DIRECTORY_MODE
 
 Row = Sequence[object]
+# A formula after whitespace, or what a spreadsheet reads as a number or a date: "0012", "10-4".
+CONVERTED_TEXT_PATTERN = re.compile(r"\s+[=+\-@].*|\W*\d[\d\W]*(e[+-]?\d+)?", re.I | re.DOTALL)
 MESSAGE_COLUMNS = (
     "seen_time sent_time sender recipient text state is_urgent latitude longitude "
     "confirmed_count recipient_count warning"
@@ -154,9 +157,14 @@ def _list_coordinates(position: Position | None) -> Row:
     return (position.latitude, position.longitude) if position else (None, None)
 
 
+def _escape_text(text: str) -> str:
+    is_converted = CONVERTED_TEXT_PATTERN.fullmatch(text)
+    return f"'{text}" if is_converted else escape_formula(text)
+
+
 def _encode_csv(column_names: str, rows: Iterable[Row]) -> bytes:
     """The byte order mark makes Excel read the file as UTF-8."""
     writer = csv.writer(output := io.StringIO())
     writer.writerow(column_names.split())
-    writer.writerows([escape_formula(v) if isinstance(v, str) else v for v in row] for row in rows)
+    writer.writerows([_escape_text(v) if isinstance(v, str) else v for v in row] for row in rows)
     return output.getvalue().encode("utf-8-sig")

@@ -148,7 +148,9 @@ class IncidentStore:
 
     def read_messages(self, end_time: float, max_count: int = -1) -> list[MessageEntry]:
         """Return the last `max_count` up to `end_time`, oldest first."""
-        query = "SELECT json FROM messages WHERE seen_at <= ? ORDER BY seen_at DESC LIMIT ?"
+        query = (
+            "SELECT json FROM messages WHERE seen_at <= ? ORDER BY seen_at DESC, rowid DESC LIMIT ?"
+        )
         with self._open_database() as database:
             rows = database.execute(query, (end_time, max_count)).fetchall()
             return [msgspec.json.decode(record, type=MessageEntry) for (record,) in rows[::-1]]
