@@ -59,25 +59,30 @@ class RecordingClient:
             stop_event.wait(_RECONNECT_INTERVAL_S)
 
     def write_cell(self, cell: CellName, value: Any) -> None:
-        arguments = value if isinstance(value, dict) else {"text": value}
         with self._lock:
-            if self._client:
-                method = getattr(self._client, f"set_{cell}")
+            if client := self._client:
                 self._record_write(
-                    partial(record.Write, self.name, cell, value), lambda: method(**arguments)
+                    partial(record.Write, self.name, cell, value),
+                    lambda: _request_write(client, cell, value),
                 )
 
     def write_unique_text(self, cell: CellName) -> None:
         self.write_cell(cell, f"{cell[0]} {next(self._serial_numbers)} {self.name}"[:24])
 
-    def send_message(self, recipient: str, suffix: str = "") -> SentMessage | None:
+    def write_emergency(self, is_active: bool) -> None:
+        text = f"help {next(self._serial_numbers)}" if is_active else ""
+        self.write_cell("emergency", {"active": is_active, "text": text})
+
+    def send_message(
+        self, recipient: str, suffix: str = "", urgent: bool = False, confirm: bool = False
+    ) -> SentMessage | None:
         with self._lock:
             if not (client := self._client):
                 return None
             text = f"{self.name} {next(self._serial_numbers)} {suffix}".rstrip()
             return self._record_write(
-                partial(record.Send, self.name, recipient, text),
-                lambda: client.send_message(recipient, text),
+                partial(record.Send, self.name, recipient, text, urgent=urgent, confirm=confirm),
+                lambda: client.send_message(recipient, text, urgent=urgent, confirm=confirm),
             )
 
     def poll_views(self, always_recorded_owners: Collection[str]) -> None:
@@ -177,6 +182,13 @@ class RecordingClient:
             create_event(start_s, self._recorder.get_time_s(), outcome, result)
         )
         return result
+
+
+def _request_write(client: NodeClient, cell: CellName, value: Any) -> CellWrite:
+    if cell == "emergency":
+        return client.set_emergency(value["text"]) if value["active"] else client.clear_emergency()
+    method: Callable[..., CellWrite] = getattr(client, f"set_{cell}")
+    return method(**value) if isinstance(value, dict) else method(value)
 
 
 def _get_view_key(view: NodeView) -> object:

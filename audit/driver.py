@@ -9,21 +9,22 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from audit.checks.deliveries import DELIVERY_TIMEOUT_S
 from audit.clients import RecordingClient
 from audit.faults import FaultWorker
 from audit.layout import NodeLayout, prepare_scenario
 from audit.load import Load
 from audit.mesh import Mesh
+from audit.peak import Peak
 from audit.record import Header, Phase, PhaseName, Recorder, Write
 
 RECORD_NAME = "record.jsonl"
-_MIN_RADIO_COUNT = 16
+_MIN_RADIO_COUNT = 17
 _MAX_OBSERVER_COUNT = 32
 _FAULT_WORKER_COUNT = 4
 _STEADY_DURATION_S = 240
 _FAULT_DURATION_S = 1050  # Exceeds the 15.5 minutes after which a destroyed node must be gone.
 _PARTITION_DURATION_S = 180
-_QUIET_DURATION_S = 480
 
 
 def record_audit(source: str, directory: Path, seed: int, speed: float | None) -> None:
@@ -69,7 +70,12 @@ class _Driver:
             )
             for node in nodes
         }
-        self._load = Load(nodes, recorder, seed, poll_period_s=5 + len(nodes) / 40)
+        coordinator_name = self._radios[-1]  # No fault worker has it.
+        self._load = Load(nodes, recorder, seed, 5 + len(nodes) / 40, coordinator_name)
+        others = [self._clients[name] for name in radios if name != coordinator_name]
+        self._peak = Peak(
+            mesh, recorder, self._clients[coordinator_name], others, random.Random(f"{seed}/peak")
+        )
         self._startup_duration_s = 300 + 0.9 * len(nodes)
 
     def run_phases(self) -> None:
@@ -83,9 +89,11 @@ class _Driver:
         self._recorder.sleep_for(_STEADY_DURATION_S)
         self._start_phase("faults")
         self._run_faults()
-        self._start_phase("recovery")
-        self._mesh.kill_launcher()
+        self._start_phase("peak")
+        self._peak.kill_channel_in_burst()
+        self._peak.kill_launcher_in_burst()
         self._mesh.launch()
+        self._start_phase("recovery")
         self._recorder.sleep_for(self._startup_duration_s - _PARTITION_DURATION_S / 2)
         by_longitude = sorted(self._nodes, key=lambda node: node.position["longitude"])
         western_names = [node.name for node in by_longitude[: len(by_longitude) // 3]]
@@ -94,7 +102,7 @@ class _Driver:
         self._load.is_writing = False
         self._mesh.run_drill("heal", *western_names)
         self._start_phase("quiet")
-        self._recorder.sleep_for(_QUIET_DURATION_S)
+        self._recorder.sleep_for(DELIVERY_TIMEOUT_S)
         self._start_phase("end")
         self._load.stop_event.set()
         with ThreadPoolExecutor(8) as executor:
@@ -127,8 +135,9 @@ class _Driver:
 
     def _start_phase(self, name: PhaseName) -> None:
         time_s = self._recorder.get_time_s()
-        self._recorder.add_event(Phase(name, time_s))
-        print(f"{time_s:5.0f} s: {name}; {self._mesh.get_status().transmission_counts}", flush=True)
+        counts = self._mesh.count_transmissions()
+        self._recorder.add_event(Phase(name, time_s, counts))
+        print(f"{time_s:5.0f} s: {name}; {counts}", flush=True)
 
 
 def _start_thread(target: Callable[..., None], *arguments: object) -> None:

@@ -9,6 +9,7 @@ from audit.mesh import Mesh
 from audit.record import Recorder
 
 _ACKNOWLEDGEMENT_TIMEOUT_S = 60
+_FLAG_PROBABILITY = 0.1  # Of an urgent message, of one with `confirm`, and of an emergency write.
 
 
 class FaultWorker:
@@ -47,6 +48,7 @@ class FaultWorker:
     def remove_nodes(self) -> None:
         """Destroy one node with its disk after an acknowledgement, and stop another for good."""
         destroyed, stopped = self._clients
+        destroyed.write_emergency(True)
         self._write_and_wait(destroyed)
         self._mesh.run_drill("kill", destroyed.name)
         self._mesh.wipe_disk(destroyed.name)
@@ -140,7 +142,10 @@ class FaultWorker:
         """Return the id of the sent message."""
         client.write_unique_text("status")
         recipients = [name for name in self._recipients if name != client.name]
-        message = client.send_message(self._rng.choice(recipients))
+        urgent, confirm, has_emergency = (self._rng.random() < _FLAG_PROBABILITY for _ in range(3))
+        if has_emergency:
+            client.write_emergency(self._rng.random() < 0.6)
+        message = client.send_message(self._rng.choice(recipients), "", urgent, confirm)
         return message.message_id if message else None
 
     def _write_and_wait(self, client: RecordingClient) -> None:

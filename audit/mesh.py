@@ -10,10 +10,12 @@ import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from msgspec.structs import astuple
+
 from audit.layout import CELLMESH_COMMAND
 from audit.record import Action, Fault, Recorder
 from cellmesh.client import MeshClient
-from cellmesh.client.model import MeshStatus
+from cellmesh.client.model import MeshStatus, TransmissionCounts
 from cellmesh.client.requests import DrillAction
 
 _POLL_INTERVAL_S = 0.05
@@ -27,6 +29,8 @@ class Mesh:
         self._node_names = node_names
         self._recorder = recorder
         self._launcher: subprocess.Popen[str] | None = None
+        self._ended_channel_counts: list[TransmissionCounts] = []
+        self._channel_lock = threading.Lock()
 
     def launch(self) -> None:
         log_path = self._directory / "mesh.log"
@@ -50,7 +54,9 @@ class Mesh:
     def kill_launcher(self) -> None:
         """Return once the launcher's death has ended every node process."""
         assert self._launcher
-        pids = [node.pid for node in self.get_status().nodes if node.pid]
+        status = self.get_status()
+        pids = [node.pid for node in status.nodes if node.pid]
+        self._ended_channel_counts.append(status.transmission_counts)
         self.ready_event.clear()
         with self._record_fault("kill", self._node_names):
             self._launcher.kill()
@@ -59,9 +65,21 @@ class Mesh:
                 time.sleep(_POLL_INTERVAL_S)
 
     def kill_channel(self) -> None:
-        if pid := self.get_status().channel_pid:
+        """Return once the launcher has started another channel process."""
+        with self._channel_lock:
+            status = self.get_status()
+            if not status.channel_pid:
+                return
+            self._ended_channel_counts.append(status.transmission_counts)
             with self._record_fault("kill_channel", []):
-                os.kill(pid, signal.SIGKILL)
+                os.kill(status.channel_pid, signal.SIGKILL)
+            while self.get_status().channel_pid in (None, status.channel_pid):
+                time.sleep(_POLL_INTERVAL_S)
+
+    def count_transmissions(self) -> TransmissionCounts:
+        """Return the sum over all channel processes so far."""
+        counts = [*self._ended_channel_counts, self.get_status().transmission_counts]
+        return TransmissionCounts(*map(sum, zip(*map(astuple, counts), strict=True)))
 
     def get_status(self) -> MeshStatus:
         return MeshClient(self.data_directory).get_status()
@@ -85,7 +103,8 @@ class Mesh:
             shutil.rmtree(self._get_store_directory(name))
 
     def snapshot_disk(self, name: str) -> None:
-        shutil.copytree(self._get_store_directory(name), self._get_snapshot_directory(name))
+        with self._record_fault("snapshot", [name]):
+            shutil.copytree(self._get_store_directory(name), self._get_snapshot_directory(name))
 
     def restore_disk(self, name: str) -> None:
         with self._record_fault("restore", [name]):

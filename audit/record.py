@@ -13,14 +13,21 @@ from typing import Any, Literal
 import msgspec
 from msgspec import Struct
 
-from cellmesh.client.model import CellName, CellWrite, InboxItem, NodeView, SentMessage
+from cellmesh.client.model import (
+    CellName,
+    CellWrite,
+    InboxItem,
+    NodeView,
+    SentMessage,
+    TransmissionCounts,
+)
 
-FORMAT_VERSION = 2  # It only adds to version 1, whose records still open.
+FORMAT_VERSION = 3  # It only adds to the earlier versions, whose records still open.
 ATTACHED_TEXT_SUFFIX = "audit"  # Tells an attached auditor's messages from the scenario's.
 
 Outcome = Literal["confirmed", "refused", "unknown"]
 Source = Literal["poll", "subscription"]
-PhaseName = Literal["steady", "faults", "recovery", "quiet", "end"]
+PhaseName = Literal["steady", "faults", "peak", "recovery", "quiet", "end"]
 Action = Literal[
     "start",
     "kill",
@@ -30,6 +37,7 @@ Action = Literal[
     "partition",
     "heal",
     "wipe",
+    "snapshot",
     "restore",
     "kill_channel",
 ]
@@ -49,6 +57,7 @@ class Header(Struct, tag=True):
 class Phase(Struct, tag=True):
     name: PhaseName
     start_s: float
+    transmission_counts: TransmissionCounts | None = None  # Of all channel processes so far.
 
 
 class Fault(Struct, tag=True):
@@ -76,6 +85,8 @@ class Send(Struct, tag=True):
     end_s: float
     outcome: Outcome
     result: SentMessage | None = None
+    urgent: bool = False
+    confirm: bool = False
 
 
 class Connect(Struct, tag=True):

@@ -4,9 +4,20 @@ import math
 from collections import defaultdict
 from pathlib import Path
 
-from audit.checks import Finding, cells, durability, final_states, liveness, messages, order
+from audit.checks import (
+    Finding,
+    cells,
+    confirmations,
+    deliveries,
+    durability,
+    final_states,
+    liveness,
+    messages,
+    order,
+    urgent,
+)
 from audit.checks.index import RecordIndex
-from audit.checks.timing import Timing, measure_timing
+from audit.checks.timing import MAX_CONVERGENCE_S, Timing, measure_timing
 from cellmesh.client.model import InboxGap, InboxMessage
 
 # These need no record of the faults, provided that no disk was lost.
@@ -30,7 +41,14 @@ CHECKS = (
     cells.check_ages,
     cells.check_last_known,
     durability.check_isolated_acknowledgements,
+    durability.check_acknowledged_cells,
     durability.check_exits,
+    deliveries.check_acknowledged_deliveries,
+    confirmations.check_confirmations,
+    confirmations.check_confirmation_durability,
+    confirmations.check_final_confirmations,
+    urgent.check_urgent_positions,
+    urgent.check_urgent_bound,
     messages.check_expiries,
     messages.check_refusals,
     liveness.check_stopped_owners,
@@ -39,7 +57,7 @@ CHECKS = (
     liveness.check_ended_sessions,
     liveness.check_last_writes,
 )
-TIMING_KINDS = frozenset(("stale_copy", "late_convergence", "not_converged"))
+TIMING_KINDS = frozenset(("stale_copy", "late_convergence", "not_converged", "not_confirmed"))
 # See "What no protocol can promise" in docs/guarantees.md.
 DOCUMENTED_EXCEPTION_KINDS = frozenset(
     ("reordered_across_disk_loss", "last_write_announced_missing")
@@ -69,6 +87,8 @@ def report_record(index: RecordIndex, findings_path: Path) -> int:
         "Documented exceptions", [f for f in findings if f.kind in DOCUMENTED_EXCEPTION_KINDS]
     )
     _print_findings("Timing misses", [f for f in findings if f.kind in TIMING_KINDS])
+    if not index.header.is_attached:
+        _print_missing_deliveries(index)
     print(
         f"\n{'Mesh seconds':32}{'samples':>9}{'p50':>7}{'p95':>7}{'p99':>7}{'max':>7}{'never':>8}"
     )
@@ -81,12 +101,21 @@ def report_record(index: RecordIndex, findings_path: Path) -> int:
     return int(bool(safety_findings))
 
 
+def _print_missing_deliveries(index: RecordIndex) -> None:
+    delays_s = [delay_s for *_, delay_s in deliveries.iterate_quiet_delays(index)]
+    counts = (
+        f"{sum(delay_s > timeout_s for delay_s in delays_s)} after {timeout_s} s"
+        for timeout_s in (MAX_CONVERGENCE_S, deliveries.DELIVERY_TIMEOUT_S)
+    )
+    print(f"\nOf {len(delays_s)} acknowledged deliveries, missing in quiet: {', '.join(counts)}")
+
+
 def _print_coverage(index: RecordIndex) -> None:
     header = index.header
-    sends = [send for sends in index.sends.values() for send in sends]
+    sends = list(index.iterate_sends())
     items = [entry.item for node in index.node_names for entry in index.get_final_inbox(node)]
     gaps = [item for item in items if isinstance(item, InboxGap)]
-    deliveries = [item for item in items if isinstance(item, InboxMessage)]
+    delivered = [item for item in items if isinstance(item, InboxMessage)]
     counts = {
         "nodes": len(index.node_names),
         "boots": sum(map(len, index.connects.values())),
@@ -97,15 +126,19 @@ def _print_coverage(index: RecordIndex) -> None:
         ),
         "cell writes": sum(map(len, index.writes.values())),
         "sends": len(sends),
+        "urgent": sum(send.urgent for send in sends),
+        "to confirm": sum(send.confirm for send in sends),
         "refused sends": sum(send.outcome == "refused" for send in sends),
         "views": sum(len(read.views) for reads in index.reads.values() for read in reads),
         "inbox entries": len(items),
         "gap notices": sum(not gap.is_reset for gap in gaps),
         "reset notices": sum(gap.is_reset for gap in gaps),
-        "late deliveries": sum(each.is_late or each.is_order_unknown for each in deliveries),
-        "deliveries of unknown age": sum(message.delay_s is None for message in deliveries),
+        "late deliveries": sum(each.is_late or each.is_order_unknown for each in delivered),
+        "deliveries of unknown age": sum(message.delay_s is None for message in delivered),
     }
     print(f"{header.scenario}, seed {header.seed}, speed {header.speed:g}")
+    if index.transmission_counts:
+        print(index.transmission_counts)
     print(", ".join(f"{count} {name}" for name, count in counts.items()))
 
 

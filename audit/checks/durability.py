@@ -11,7 +11,7 @@ from audit.checks import Finding
 from audit.checks.cells import is_value_of
 from audit.checks.index import CELL_NAMES, RecordIndex
 from audit.record import InboxEntry
-from cellmesh.client.model import InboxMessage, MessageState, NodeView
+from cellmesh.client.model import MessageState, NodeView
 
 _STATE_RANKS = {state: rank for rank, state in enumerate(get_args(MessageState))}
 
@@ -38,6 +38,26 @@ def _check_own_view(index: RecordIndex, view: NodeView, time_s: float) -> Iterat
                     detail = f"{name} is {cell}; expected {write.result}"
                     yield Finding("confirmed_write_lost", time_s, view.name, detail)
                 break
+
+
+def check_acknowledged_cells(index: RecordIndex) -> Iterator[Finding]:
+    """At the end, an owner has its last acknowledged write or a later one, with any disk."""
+    acknowledged_keys = {
+        (node, write.cell, write.version)
+        for node, _, write in index.cell_updates
+        if write.state == "acknowledged"
+    }
+    for node in index.node_names:
+        final_views = [(read.start_s, views[node]) for read, views in index.iterate_polls(node)]
+        for (time_s, view), name in itertools.product(final_views[-1:], CELL_NAMES):
+            cell = getattr(view, name)
+            for write in reversed(index.writes[node, name]):
+                if cell and is_value_of(write, msgspec.to_builtins(cell.value)):
+                    break
+                if write.result and (node, name, write.result.version) in acknowledged_keys:
+                    detail = f"{name} is {cell}; expected {write.result}"
+                    yield Finding("acknowledged_write_lost", time_s, node, detail)
+                    break
 
 
 def check_sent_messages(index: RecordIndex) -> Iterator[Finding]:
@@ -106,18 +126,12 @@ def check_isolated_acknowledgements(index: RecordIndex) -> Iterator[Finding]:
 
 def check_holders(index: RecordIndex) -> Iterator[Finding]:
     """An acknowledged message outlives its sender's disk, and a receipt follows the delivery."""
-    delivery_times_s: dict[str, float] = {}
-    for entries in index.inboxes.values():
-        for item in (entry.item for entry in entries):
-            if isinstance(item, InboxMessage):
-                time_s = index.convert_unix_time(item.received_at)
-                delivery_times_s[item.text] = min(time_s, delivery_times_s.get(item.text, time_s))
     for node, sends in index.sends.items():
         for send in sends:
-            delivery_time_s = delivery_times_s.get(send.text, math.inf)
+            delivery_time_s = min(index.delivery_times_s[send.text].values(), default=math.inf)
             time_s = index.get_acknowledgement_time_s(send)
             # A channel may have no subscriber other than the sender.
-            has_recipient = any(index.is_recipient(reader, send) for reader in index.node_names)
+            has_recipient = bool(index.list_recipients(send))
             if has_recipient and delivery_time_s == math.inf and index.has_lost_disk(node, time_s):
                 detail = f"{send.text!r} to {send.recipient} reached no inbox"
                 yield Finding("acknowledged_message_lost", time_s, node, detail)

@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from functools import cached_property
 from typing import Any, TypeVar, get_args
 
 from audit import record
@@ -11,9 +12,11 @@ from cellmesh.client.model import (
     CellName,
     CellWrite,
     InboxGap,
+    InboxMessage,
     LateCells,
     NodeView,
     SentMessage,
+    TransmissionCounts,
 )
 
 CELL_NAMES: tuple[CellName, ...] = get_args(CellName)
@@ -41,6 +44,7 @@ def _add_request(requests: list[RequestT], request: RequestT) -> None:
 class RecordIndex:
     def __init__(self, events: Iterable[record.Event]) -> None:
         self.phase_times_s: dict[str, float] = {}
+        self.transmission_counts: TransmissionCounts | None = None
         self.faults = defaultdict[str, list[record.Fault]](list)
         self.writes = defaultdict[tuple[str, CellName], list[record.Write]](list)
         self.sends = defaultdict[str, list[record.Send]](list)
@@ -88,6 +92,7 @@ class RecordIndex:
                 self.header = event
             case record.Phase():
                 self.phase_times_s[event.name] = event.start_s
+                self.transmission_counts = event.transmission_counts
             case record.Fault():
                 for name in event.nodes:
                     self.faults[name].append(event)
@@ -109,6 +114,41 @@ class RecordIndex:
                 self.cell_updates.append((node, time_s, write))
             case record.WriteUpdate(_, time_s, SentMessage() as message):
                 self.message_updates[message.text].append((time_s, message))
+
+    @cached_property
+    def delivery_times_s(self) -> defaultdict[str, dict[str, float]]:
+        """By text and reader: when the message first entered an inbox, on any disk."""
+        times_s = defaultdict[str, dict[str, float]](dict)
+        for (reader, _), entries in self.inboxes.items():
+            for item in (entry.item for entry in entries):
+                if isinstance(item, InboxMessage):
+                    times_s[item.text].setdefault(reader, self.convert_unix_time(item.received_at))
+        return times_s
+
+    @cached_property
+    def _gaps(self) -> defaultdict[tuple[str, str], dict[InboxGap, None]]:
+        """By reader and sender."""
+        gaps = defaultdict[tuple[str, str], dict[InboxGap, None]](dict)
+        for (reader, _), entries in self.inboxes.items():
+            for item in (entry.item for entry in entries):
+                if isinstance(item, InboxGap):
+                    gaps[reader, item.sender][item] = None
+        return gaps
+
+    def get_outcome_time_s(self, reader: str, send: record.Send) -> float:
+        """Return when `reader` first had the message or its gap notice."""
+        notice_times_s = (
+            self.convert_unix_time(gap.received_at)
+            for gap in self._gaps[reader, send.node]
+            if self.is_in_gap(gap, send)
+        )
+        return min([self.delivery_times_s[send.text].get(reader, math.inf), *notice_times_s])
+
+    def iterate_sends(self) -> Iterator[record.Send]:
+        return (send for sends in list(self.sends.values()) for send in sends)
+
+    def list_recipients(self, send: record.Send) -> list[str]:
+        return [reader for reader in self.node_names if self.is_recipient(reader, send)]
 
     def iterate_polls(self, reader: str) -> Iterator[tuple[record.Read, dict[str, NodeView]]]:
         """Yield each poll with all its views. The ages of the omitted views are out of date."""

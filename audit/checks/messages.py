@@ -8,6 +8,7 @@ from operator import attrgetter
 from audit.checks import Finding
 from audit.checks.cells import AGE_TOLERANCE_S
 from audit.checks.index import RecordIndex, parse_message_id
+from audit.checks.urgent import is_urgent_bound_reached
 from audit.record import ATTACHED_TEXT_SUFFIX, Send
 from cellmesh.client.model import InboxGap, InboxItem, InboxMessage
 
@@ -78,6 +79,8 @@ class _InboxChecker:
         ):
             yield "message_not_sent", str(message)
             return
+        if (message.urgent, message.confirm) != (send.urgent, send.confirm):
+            yield "message_flags_altered", str(message)
         if not self._index.is_recipient(self._reader, send):
             yield "message_misdelivered", str(message)
         if message.delay_s is not None and message.delay_s + AGE_TOLERANCE_S < time_s - send.end_s:
@@ -200,7 +203,10 @@ def check_expiries(index: RecordIndex) -> Iterator[Finding]:
 
 
 def check_refusals(index: RecordIndex) -> Iterator[Finding]:
-    """A send is refused if, and only if, it would push a pending message out of the ring."""
+    """A send is refused if, and only if, it would push a pending message out of the ring.
+
+    An urgent one is also refused at its rate bound.
+    """
     for node, sends in index.sends.items():
         for send in sends:
             stored = [s for s in sends if s.outcome != "refused" and s.start_s < send.start_s]
@@ -213,7 +219,8 @@ def check_refusals(index: RecordIndex) -> Iterator[Finding]:
                 and not index.has_lost_disk(node, earlier.start_s, send.start_s)
                 for earlier in stored
             )
-            if send.outcome == "refused" and is_recipient_known and time_s < send.start_s:
+            is_allowed = is_recipient_known and not is_urgent_bound_reached(index, send)
+            if send.outcome == "refused" and is_allowed and time_s < send.start_s:
                 pending_count = sum(
                     index.get_acknowledgement_time_s(s) > send.start_s for s in stored
                 )

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from audit.checks import Finding
 from audit.checks.index import CELL_NAMES, RecordIndex, is_present
 from audit.checks.order import get_report_times_s
-from cellmesh.client.model import CellName, InboxGap, NodeView, Version
+from cellmesh.client.model import CellName, NodeView, Version
 
 MAX_STALENESS_S = 60
 MAX_CONVERGENCE_S = 120
@@ -68,30 +68,22 @@ def _measure_messages(index: RecordIndex, timing: Timing) -> None:
     quiet_s = index.phase_times_s["quiet"]
     absences = {node: index.list_absences(node) for node in index.node_names}
     for reader in index.node_names:
-        times_s: dict[str, float] = {}
-        gaps: list[tuple[InboxGap, float]] = []
-        for connect in index.connects[reader]:
-            for item in (entry.item for entry in index.inboxes[reader, connect.connection]):
-                time_s = index.convert_unix_time(item.received_at)
-                if isinstance(item, InboxGap):
-                    gaps.append((item, time_s))
-                else:
-                    times_s.setdefault(item.text, time_s)
         last = (0.0, "")
         for sender, sends in index.sends.items():
             for send in sends:
                 if not send.result or not index.is_recipient(reader, send):
                     continue
-                time_s = times_s.get(send.text, math.inf)
+                time_s = index.delivery_times_s[send.text].get(reader, math.inf)
                 phase = _get_phase_name(index, send.start_s)
                 interval = send.start_s - _SETTLING_S, send.start_s + 120
-                if phase in ("steady", "faults") and is_present(
+                if phase in ("steady", "faults", "peak") and is_present(
                     absences[reader] + absences[sender], *interval
                 ):
-                    timing.samples_s[f"message delay, {phase}"].append(time_s - send.start_s)
+                    noun = "urgent" if send.urgent else "message"
+                    timing.samples_s[f"{noun} delay, {phase}"].append(time_s - send.start_s)
                 if index.has_lost_disk(sender, send.end_s, index.get_acknowledgement_time_s(send)):
                     continue
-                time_s = min([time_s, *(t for gap, t in gaps if index.is_in_gap(gap, send))])
+                time_s = index.get_outcome_time_s(reader, send)
                 timing.samples_s["message convergence"].append(max(0, time_s - quiet_s))
                 last = max(last, (time_s - quiet_s, repr(send.text)))
         _add_convergence_finding(timing, reader, quiet_s, *last)

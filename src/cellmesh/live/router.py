@@ -29,6 +29,7 @@ from cellmesh.live.messages import (
     WriteId,
 )
 from cellmesh.live.node_targets import NodeTargets
+from cellmesh.live.overload import OverloadMonitor
 from cellmesh.scenario.model import Action
 
 
@@ -53,12 +54,14 @@ class Router:
         self.handle_attachment: Callable[[Sequence[int]], None] = lambda nodes: None
         self.handle_write_confirmation: Callable[[WriteId], None] = lambda write_id: None
         self._clock = clock
+        self._overload_monitor = OverloadMonitor(clock.speed)
         self._unsent_starts: set[int] = set()  # Nodes that were started without a session.
         self._channel_link: Link | None = None
         self._command_ids = itertools.count()
 
     def attach_channel(self, link: Link) -> None:
         self._channel_link = link
+        self.transmission_counts = TransmissionCounts()
         link.send_message(self.conditions)
         link.send_message(SetListening([node for node, pid in enumerate(self.pids) if pid], True))
 
@@ -119,6 +122,7 @@ class Router:
             case CarrierSensed():
                 self.send_to_node(message)
             case ChannelReport(counts):
+                self._overload_monitor.note_report(self.transmission_counts, counts)
                 self.transmission_counts = counts
 
     def handle_agent_message(self, session: AgentSession, message: Message) -> None:

@@ -1,0 +1,152 @@
+"""The checks of urgent messages, confirmations and final deliveries report a doctored record."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from audit import record
+from audit.report import check_record, report_record
+from cellmesh.client.model import CellWrite, Confirmation, Position, Version
+from tests.support.audit_record import NEW, OLD
+
+FIXES = Position(39.1, -121), Position(39.2, -121)
+UNCONFIRMED = Confirmation(0, 1, ("reader",))
+CONFIRMED = Confirmation(1, 1, ())
+
+
+def report_confirmation(builder, time_s, send, confirmation, state="acknowledged"):
+    message = replace(send.result, state=state, confirmation=confirmation)
+    builder.events.append(record.WriteUpdate("owner", time_s, message))
+
+
+def send_urgent_messages(builder, times_s):
+    for time_s in times_s:
+        builder.deliver_message(time_s + 1, builder.send_message(time_s, urgent=True))
+
+
+@pytest.mark.parametrize(("delivery_s", "exit_status"), [(3100, 0), (3101, 1)])
+def test_delivery_after_ten_minutes_of_quiet_fails_the_audit(
+    builder, tmp_path, delivery_s, exit_status
+):
+    builder.deliver_message(delivery_s, builder.send_message(700))
+    path = tmp_path / "findings.txt"
+    assert report_record(builder.build_index(), path) == exit_status
+    assert "late_convergence" in path.read_text()
+    assert ("acknowledged_delivery_missing" in path.read_text()) == bool(exit_status)
+
+
+@pytest.mark.parametrize(
+    ("state", "final_status", "expected"),
+    [
+        ("acknowledged", NEW, False),
+        ("acknowledged", OLD, True),
+        ("acknowledged", None, True),
+        ("pending", OLD, False),
+    ],
+)
+def test_acknowledged_cell_must_return_to_its_wiped_owner(builder, state, final_status, expected):
+    write = CellWrite("status", NEW.value, NEW.version, state)
+    builder.events.append(record.WriteUpdate("owner", 420, write))
+    builder.status = final_status
+    builder.restart_node("owner", 700, "wipe")
+    assert ("acknowledged_write_lost" in builder.get_kinds()) == expected
+
+
+@pytest.mark.parametrize("flag", ["urgent", "confirm"])
+def test_altered_flag_is_reported(builder, flag):
+    builder.deliver_message(701, builder.send_message(700), **{flag: True})
+    assert builder.get_kinds() == {"message_flags_altered"}
+
+
+@pytest.mark.parametrize(
+    ("urgent", "is_restarted", "position", "expected"),
+    [
+        (True, False, FIXES[1], False),
+        (True, False, FIXES[0], True),
+        (True, False, None, True),
+        (True, True, None, False),
+        (True, True, FIXES[1], True),
+        (False, False, FIXES[1], True),
+    ],
+)
+def test_urgent_message_has_the_last_fix_of_its_boot(
+    builder, urgent, is_restarted, position, expected
+):
+    for time_s, value in enumerate(msgspec.to_builtins(FIXES), 650):
+        result = CellWrite("position", value, Version(time_s, 0xA, 0), "pending")
+        write = record.Write("owner", "position", value, time_s, time_s, "confirmed", result)
+        builder.events.append(write)
+    if is_restarted:
+        builder.restart_node("owner", 660)
+    builder.deliver_message(701, builder.send_message(700, urgent=urgent), position=position)
+    assert ("urgent_position_wrong" in builder.get_kinds()) == expected
+
+
+@pytest.mark.parametrize(
+    ("disk_action", "time_s", "expected"),
+    [(None, 750, {"urgent_bound_exceeded"}), (None, 760, set()), ("wipe", 750, set())],
+)
+def test_seventh_urgent_message_must_wait_across_a_restart(builder, disk_action, time_s, expected):
+    send_urgent_messages(builder, range(700, 706))
+    builder.restart_node("owner", 710, disk_action)
+    send_urgent_messages(builder, [time_s])
+    assert builder.get_kinds() == expected
+
+
+@pytest.mark.parametrize(
+    ("send_count", "time_s", "urgent", "expected"),
+    [(6, 750, True, False), (6, 770, True, True), (5, 750, True, True), (6, 750, False, True)],
+)
+def test_only_the_bound_justifies_a_refusal(builder, send_count, time_s, urgent, expected):
+    send_urgent_messages(builder, range(700, 700 + send_count))
+    builder.refuse_message(time_s, urgent)
+    assert builder.get_kinds() == ({"send_refused_early"} if expected else set())
+
+
+@pytest.mark.parametrize(
+    ("confirmation", "state", "expected"),
+    [
+        (Confirmation(1, 2, ("other",)), "acknowledged", set()),
+        (Confirmation(1, 2, ("reader",)), "acknowledged", {"confirmation_without_delivery"}),
+        (Confirmation(2, 2, ()), "acknowledged", {"confirmation_without_delivery"}),
+        (Confirmation(1, 2, ("other",)), "delivered", {"confirmation_without_delivery"}),
+        (Confirmation(0, 2, ("other",)), "acknowledged", {"confirmation_count_wrong"}),
+        (Confirmation(0, 1, ("other",)), "acknowledged", {"confirmation_count_wrong"}),
+        (None, "acknowledged", {"confirmation_count_wrong"}),
+    ],
+)
+def test_confirmation_names_only_readers_with_the_message(builder, confirmation, state, expected):
+    initial = Confirmation(0, 2, ("reader", "other"))
+    send = builder.send_message(700, "pending", "#all", confirmation=initial)
+    builder.deliver_message(710, send)
+    report_confirmation(builder, 720, send, confirmation, state)
+    assert {kind for kind in builder.get_kinds() if kind.startswith("confirmation")} == expected
+
+
+@pytest.mark.parametrize(
+    ("time_s", "expected"), [(705, {"confirmation_without_delivery"}), (715, set())]
+)
+def test_confirmation_follows_its_delivery(builder, time_s, expected):
+    send = builder.send_message(700, confirmation=UNCONFIRMED)
+    builder.deliver_message(710, send)
+    report_confirmation(builder, time_s, send, CONFIRMED)
+    assert builder.get_kinds() == expected
+
+
+@pytest.mark.parametrize(
+    ("disk_action", "expected"), [(None, {"confirmation_lost"}), ("restore", set())]
+)
+def test_confirmation_survives_a_restart(builder, disk_action, expected):
+    send = builder.send_message(700, confirmation=UNCONFIRMED)
+    builder.deliver_message(710, send)
+    report_confirmation(builder, 720, send, CONFIRMED)
+    builder.restart_node("owner", 730, disk_action)  # It lists the message as it was sent.
+    assert builder.get_kinds() == expected
+
+
+def test_delivery_that_is_never_confirmed_is_reported(builder):
+    builder.deliver_message(710, builder.send_message(700, confirmation=UNCONFIRMED))
+    findings, _ = check_record(builder.build_index())
+    assert [(each.kind, each.detail) for each in findings] == [
+        ("not_confirmed", "'text 1' by reader")
+    ]
