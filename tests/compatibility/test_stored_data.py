@@ -19,14 +19,13 @@ from cellmesh.client.directory import DataDirectory
 from cellmesh.live.mesh_directory import MeshRequest, load_mesh
 from tests.support.gateways import read_page_radios, run_gateway
 from tests.support.live_mesh import REPEATER, TIMEOUT_S, LiveMesh, wait_until
+from tests.support.releases import RELEASE_COMMITS
 
 ARCHIVE_PATHS = sorted((Path(__file__).parent / "fixtures").glob("*.tar.xz"))
 # An extracted archive is a copy, which gets a new `inbox_id` where its markers show that.
-RELEASES_WITH_COPY_MARKERS = {"beee6b0", "9b6f197", "f06650b", "61e9d11"}
-RELEASES_WITH_STAMPS = {"61e9d11"}  # Their cells keep their versions.
-RELEASE_PATHS = [
-    ARCHIVE_PATHS[0].with_name(f"{name}.tar.xz") for name in ("dd29bf4", "5bce3e4", "f06650b")
-]
+RELEASES_WITH_COPY_MARKERS = {"beee6b0", "9b6f197", "f06650b", "61e9d11", "8eba59e"}
+RELEASES_WITH_STAMPS = {"61e9d11", "8eba59e"}  # Their cells keep their versions.
+RELEASE_PATHS = [ARCHIVE_PATHS[0].with_name(f"{name}.tar.xz") for name in RELEASE_COMMITS]
 CELL_NAMES = ("display_name", "position", "telemetry", "status")
 # How the fields that a fixture's version did not have must read.
 ADDED_MESSAGE_FIELDS = {
