@@ -8,11 +8,21 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
+import msgspec
+
 from audit import record
 from audit.checks.index import list_cells
 from audit.record import Outcome, Recorder
 from cellmesh.client import NodeClient, RequestRefusedError, UnavailableError
-from cellmesh.client.model import CellName, CellWrite, NodeView, SentMessage, Topic
+from cellmesh.client.model import (
+    PLACE_CELL_NAMES,
+    CellName,
+    CellWrite,
+    NodeView,
+    Place,
+    SentMessage,
+    Topic,
+)
 
 T = TypeVar("T")
 
@@ -73,6 +83,23 @@ class RecordingClient:
         text = f"help {next(self._serial_numbers)}" if is_active else ""
         self.write_cell("emergency", {"active": is_active, "text": text})
 
+    def write_place(self, vertex_count: int) -> None:
+        """Change this node's place, or delete it if `vertex_count` is 0."""
+        with self._lock, contextlib.suppress(UnavailableError):
+            if not (client := self._client):
+                return
+            view = client.get_node(self.name)
+            cell = view.places.get(record.PLACE_CELL_NAME)
+            if not (vertex_count or (cell and cell.value)):
+                return
+            # A new place takes the cell of its id's remainder.
+            place_id = (view.address + 1) * len(PLACE_CELL_NAMES)
+            value = _create_place(place_id, next(self._serial_numbers), vertex_count)
+            self._record_write(
+                partial(record.Write, self.name, record.PLACE_CELL_NAME, value),
+                lambda: _request_place_write(client, place_id, value),
+            )
+
     def send_message(
         self, recipient: str, suffix: str = "", urgent: bool = False, confirm: bool = False
     ) -> SentMessage | None:
@@ -99,7 +126,7 @@ class RecordingClient:
             self._record_poll(self._read_views(client), ())
 
     def _follow_boot(self, stop_event: threading.Event) -> None:
-        topics: list[Topic] = ["inbox", "writes"]
+        topics: list[Topic] = ["inbox", "writes", "place_writes"]
         if self.is_observer:
             topics.append("nodes")
         start_s = self._recorder.get_time_s()
@@ -189,6 +216,22 @@ def _request_write(client: NodeClient, cell: CellName, value: Any) -> CellWrite:
         return client.set_emergency(value["text"]) if value["active"] else client.clear_emergency()
     method: Callable[..., CellWrite] = getattr(client, f"set_{cell}")
     return method(**value) if isinstance(value, dict) else method(value)
+
+
+def _create_place(place_id: int, number: int, vertex_count: int) -> dict[str, Any] | None:
+    points = [
+        {"latitude": (39_370 + index) / 1000, "longitude": (index * index - 121_020) / 1000}
+        for index in range(vertex_count)
+    ]
+    fields = {"place_id": place_id, "name": "hazard", "category": "hazard", "note": f"n {number}"}
+    return fields | {"points": points} if points else None
+
+
+def _request_place_write(client: NodeClient, place_id: int, value: Any) -> CellWrite:
+    if value is None:
+        return client.delete_place(place_id=place_id)
+    place = msgspec.convert(value, Place)
+    return client.set_place(place.name, place.points, place.category, place.note, place_id)
 
 
 def _get_view_key(view: NodeView) -> object:

@@ -10,6 +10,7 @@ from audit.record import Recorder
 
 _ACKNOWLEDGEMENT_TIMEOUT_S = 60
 _FLAG_PROBABILITY = 0.1  # Of an urgent message, of one with `confirm`, and of an emergency write.
+_PLACE_PROBABILITY = 0.25
 
 
 class FaultWorker:
@@ -49,6 +50,7 @@ class FaultWorker:
         """Destroy one node with its disk after an acknowledgement, and stop another for good."""
         destroyed, stopped = self._clients
         destroyed.write_emergency(True)
+        destroyed.write_place(1)
         self._write_and_wait(destroyed)
         self._mesh.run_drill("kill", destroyed.name)
         self._mesh.wipe_disk(destroyed.name)
@@ -145,6 +147,8 @@ class FaultWorker:
         urgent, confirm, has_emergency = (self._rng.random() < _FLAG_PROBABILITY for _ in range(3))
         if has_emergency:
             client.write_emergency(self._rng.random() < 0.6)
+        if self._rng.random() < _PLACE_PROBABILITY:
+            client.write_place(self._rng.choice((0, 1, 1, 6)))
         message = client.send_message(self._rng.choice(recipients), "", urgent, confirm)
         return message.message_id if message else None
 

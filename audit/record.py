@@ -18,12 +18,14 @@ from cellmesh.client.model import (
     CellWrite,
     InboxItem,
     NodeView,
+    PlaceCellName,
     SentMessage,
     TransmissionCounts,
 )
 
 FORMAT_VERSION = 3  # It only adds to the earlier versions, whose records still open.
 ATTACHED_TEXT_SUFFIX = "audit"  # Tells an attached auditor's messages from the scenario's.
+PLACE_CELL_NAME: PlaceCellName = "place_0"  # Of the one place that a radio publishes.
 
 Outcome = Literal["confirmed", "refused", "unknown"]
 Source = Literal["poll", "subscription"]
@@ -69,7 +71,7 @@ class Fault(Struct, tag=True):
 
 class Write(Struct, tag=True):
     node: str
-    cell: CellName
+    cell: CellName | PlaceCellName
     value: Any
     start_s: float
     end_s: float

@@ -5,11 +5,9 @@ import math
 from collections.abc import Iterator
 from typing import get_args
 
-import msgspec
-
 from audit.checks import Finding
 from audit.checks.cells import is_value_of
-from audit.checks.index import CELL_NAMES, RecordIndex
+from audit.checks.index import CELL_NAMES, RecordIndex, convert_value, get_cell
 from audit.record import InboxEntry
 from cellmesh.client.model import MessageState, NodeView
 
@@ -27,11 +25,11 @@ def check_own_cells(index: RecordIndex) -> Iterator[Finding]:
 
 def _check_own_view(index: RecordIndex, view: NodeView, time_s: float) -> Iterator[Finding]:
     for name in CELL_NAMES:
-        cell = getattr(view, name)
+        cell = get_cell(view, name)
         for write in reversed(index.writes[view.name, name]):
             if write.start_s > time_s:
                 continue
-            if cell and is_value_of(write, msgspec.to_builtins(cell.value)):
+            if cell and is_value_of(write, convert_value(cell.value)):
                 break
             if write.result:
                 if not index.has_lost_disk(view.name, write.start_s, time_s):
@@ -50,9 +48,9 @@ def check_acknowledged_cells(index: RecordIndex) -> Iterator[Finding]:
     for node in index.node_names:
         final_views = [(read.start_s, views[node]) for read, views in index.iterate_polls(node)]
         for (time_s, view), name in itertools.product(final_views[-1:], CELL_NAMES):
-            cell = getattr(view, name)
+            cell = get_cell(view, name)
             for write in reversed(index.writes[node, name]):
-                if cell and is_value_of(write, msgspec.to_builtins(cell.value)):
+                if cell and is_value_of(write, convert_value(cell.value)):
                     break
                 if write.result and (node, name, write.result.version) in acknowledged_keys:
                     detail = f"{name} is {cell}; expected {write.result}"

@@ -6,6 +6,8 @@ from collections.abc import Iterable, Iterator
 from functools import cached_property
 from typing import Any, TypeVar, get_args
 
+import msgspec
+
 from audit import record
 from cellmesh.client.model import (
     Cell,
@@ -15,17 +17,32 @@ from cellmesh.client.model import (
     InboxMessage,
     LateCells,
     NodeView,
+    Place,
     SentMessage,
     TransmissionCounts,
 )
 
-CELL_NAMES: tuple[CellName, ...] = get_args(CellName)
+_FIELD_CELL_NAMES: tuple[str, ...] = get_args(CellName)
+CELL_NAMES = (*_FIELD_CELL_NAMES, record.PLACE_CELL_NAME)
 Interval = tuple[float, float]
 RequestT = TypeVar("RequestT", record.Write, record.Send)
 
 
-def list_cells(view: NodeView | LateCells | None) -> list[tuple[CellName, Cell[Any]]]:
-    return [(name, cell) for name in CELL_NAMES if (cell := getattr(view, name, None))]
+def list_cells(view: NodeView | LateCells | None) -> list[tuple[str, Cell[Any]]]:
+    cells = [(name, cell) for name in _FIELD_CELL_NAMES if (cell := getattr(view, name, None))]
+    return [*cells, *view.places.items()] if view and view.places else cells
+
+
+def get_cell(view: NodeView | None, name: str) -> Cell[Any] | None:
+    return (
+        getattr(view, name, None) if name in _FIELD_CELL_NAMES else dict(list_cells(view)).get(name)
+    )
+
+
+def convert_value(value: object) -> Any:
+    """Return the form that a cell's value has in a recorded write."""
+    builtins = msgspec.to_builtins(value)
+    return builtins | {"points": list(builtins["points"])} if isinstance(value, Place) else builtins
 
 
 def parse_message_id(message: SentMessage) -> tuple[int, int]:
@@ -46,7 +63,7 @@ class RecordIndex:
         self.phase_times_s: dict[str, float] = {}
         self.transmission_counts: TransmissionCounts | None = None
         self.faults = defaultdict[str, list[record.Fault]](list)
-        self.writes = defaultdict[tuple[str, CellName], list[record.Write]](list)
+        self.writes = defaultdict[tuple[str, str], list[record.Write]](list)
         self.sends = defaultdict[str, list[record.Send]](list)
         self.connects = defaultdict[str, list[record.Connect]](list)
         self.disconnects: list[record.Disconnect] = []
@@ -66,7 +83,7 @@ class RecordIndex:
 
         Only a text identifies its write: positions and telemetry repeat.
         """
-        unanswered_writes = {
+        unanswered_writes: dict[tuple[str, str, str], record.Write] = {
             (write.node, write.cell, write.value): write
             for writes in self.writes.values()
             for write in writes

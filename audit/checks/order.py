@@ -6,13 +6,11 @@ from collections.abc import Iterator
 from functools import cache
 from typing import Any, get_args
 
-import msgspec
-
 from audit.checks import Finding
 from audit.checks.cells import is_value_of
-from audit.checks.index import RecordIndex, list_cells
+from audit.checks.index import RecordIndex, convert_value, list_cells
 from audit.record import Read, Source
-from cellmesh.client.model import Cell, CellName, Version
+from cellmesh.client.model import Cell, Version
 
 
 class _WriteTimes:
@@ -20,11 +18,11 @@ class _WriteTimes:
         self._index = index
         self._list_times_s = cache(self._collect_times_s)
 
-    def _collect_times_s(self, owner: str, name: CellName, value: Any) -> list[float]:
-        json_value = msgspec.to_builtins(value)
+    def _collect_times_s(self, owner: str, name: str, value: Any) -> list[float]:
+        json_value = convert_value(value)
         return [w.start_s for w in self._index.writes[owner, name] if is_value_of(w, json_value)]
 
-    def list_times_s(self, owner: str, name: CellName, value: Any, end_s: float) -> list[float]:
+    def list_times_s(self, owner: str, name: str, value: Any, end_s: float) -> list[float]:
         """Return the start of each write by `end_s` that may have stored `value`."""
         return [time_s for time_s in self._list_times_s(owner, name, value) if time_s <= end_s]
 
@@ -107,9 +105,9 @@ def check_row_order(index: RecordIndex) -> Iterator[Finding]:
             yield _create_order_finding(read, owner, detail)
 
 
-def get_report_times_s(index: RecordIndex) -> dict[tuple[str, CellName, Version], float]:
+def get_report_times_s(index: RecordIndex) -> dict[tuple[str, str, Version], float]:
     """Return when each owner first reported each of its versions."""
-    reports = [
+    reports: list[tuple[float, tuple[str, str, Version]]] = [
         (time_s, (node, write.cell, write.version)) for node, time_s, write in index.cell_updates
     ]
     for node, connects in index.connects.items():
@@ -131,7 +129,7 @@ def get_report_times_s(index: RecordIndex) -> dict[tuple[str, CellName, Version]
             if view.name == node
             for name, cell in list_cells(view)
         ]
-    times_s: dict[tuple[str, CellName, Version], float] = {}
+    times_s: dict[tuple[str, str, Version], float] = {}
     for time_s, key in sorted(reports, key=lambda report: report[0]):
         times_s.setdefault(key, time_s)
     # A response may overtake the subscription, so it dates only a version that the latter lacks.
@@ -149,15 +147,15 @@ def _create_order_finding(read: Read, owner: str, detail: str) -> Finding:
 
 def _iterate_transitions(
     index: RecordIndex,
-) -> Iterator[tuple[Read, str, CellName, Cell[Any], Read, Cell[Any]]]:
+) -> Iterator[tuple[Read, str, str, Cell[Any], Read, Cell[Any]]]:
     """Yield each shown cell with each one that its reader showed just before it.
 
     Polls and subscriptions are separate connections. A restart orders one after the other, and a
     poll that ended before a subscription started precedes its events.
     """
     for reader in index.node_names:
-        newest = defaultdict[tuple[str, CellName], dict[Source, tuple[Read, Cell[Any]]]](dict)
-        first_polls: dict[tuple[int, str, CellName], tuple[Read, Cell[Any]]] = {}
+        newest = defaultdict[tuple[str, str], dict[Source, tuple[Read, Cell[Any]]]](dict)
+        first_polls: dict[tuple[int, str, str], tuple[Read, Cell[Any]]] = {}
         reads = [
             read for source in get_args(Source) for read in index.reads.get((reader, source), ())
         ]

@@ -5,8 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from audit import record
+from audit.checks.index import convert_value
 from audit.report import check_record, report_record
-from cellmesh.client.model import CellWrite, Confirmation, Position, Version
+from cellmesh.client.model import Cell, CellWrite, Confirmation, Place, Position, Version
 from tests.support.audit_record import NEW, OLD
 
 FIXES = Position(39.1, -121), Position(39.2, -121)
@@ -141,6 +142,28 @@ def test_confirmation_survives_a_restart(builder, disk_action, expected):
     builder.deliver_message(710, send)
     report_confirmation(builder, 720, send, CONFIRMED)
     builder.restart_node("owner", 730, disk_action)  # It lists the message as it was sent.
+    assert builder.get_kinds() == expected
+
+
+@pytest.mark.parametrize(
+    ("shown_indexes", "expected"),
+    [
+        ((0, 1), set()),
+        ((1, 0), {"older_version_shown", "version_number_decreased", "earlier_write_shown"}),
+        ((2,), {"unwritten_value", "version_number_decreased"}),
+        ((0, None), {"cell_disappeared", "last_known_withheld"}),
+    ],
+)
+def test_deleted_place_does_not_return(builder, shown_indexes, expected):
+    values = Place(16, "drop", "marker", "", FIXES[:1]), None, Place(16, "x", "marker", "", FIXES)
+    cells = [Cell(value, Version(1, 0xA, index), None) for index, value in enumerate(values)]
+    for time_s, cell in enumerate(cells[:2], 650):
+        result = CellWrite("place_0", convert_value(cell.value), cell.version, "pending")
+        write = record.Write("owner", "place_0", result.value, time_s, time_s, "confirmed", result)
+        builder.events.append(write)
+    for time_s, index in enumerate(shown_indexes, 700):
+        builder.poll_node(time_s, NEW, places={} if index is None else {"place_0": cells[index]})
+    builder.places = {"place_0": cells[1]}
     assert builder.get_kinds() == expected
 
 

@@ -42,6 +42,7 @@ class RecordBuilder:
         self.sends = []
         self.lost_sends = []  # Not on the owner's present disk.
         self.status = None
+        self.places = {}  # Of the final polls.
         self.add_fault("start", 0, *NODES)
         for name in NODES:
             self.connect_node(name, 1)
@@ -135,7 +136,7 @@ class RecordBuilder:
 
     def build_index(self):
         for name in NODES:
-            self.poll_node(END_S, self.status, name)
+            self.poll_node(END_S, self.status, name, places=self.places)
         return RecordIndex(self.events)
 
     def get_kinds(self):
