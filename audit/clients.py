@@ -8,11 +8,21 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
+import msgspec
+
 from audit import record
 from audit.checks.index import list_cells
 from audit.record import Outcome, Recorder
 from cellmesh.client import NodeClient, RequestRefusedError, UnavailableError
-from cellmesh.client.model import CellName, CellWrite, NodeView, SentMessage, Topic
+from cellmesh.client.model import (
+    PLACE_CELL_NAMES,
+    CellName,
+    CellWrite,
+    NodeView,
+    Place,
+    SentMessage,
+    Topic,
+)
 
 T = TypeVar("T")
 
@@ -59,25 +69,47 @@ class RecordingClient:
             stop_event.wait(_RECONNECT_INTERVAL_S)
 
     def write_cell(self, cell: CellName, value: Any) -> None:
-        arguments = value if isinstance(value, dict) else {"text": value}
         with self._lock:
-            if self._client:
-                method = getattr(self._client, f"set_{cell}")
+            if client := self._client:
                 self._record_write(
-                    partial(record.Write, self.name, cell, value), lambda: method(**arguments)
+                    partial(record.Write, self.name, cell, value),
+                    lambda: _request_write(client, cell, value),
                 )
 
     def write_unique_text(self, cell: CellName) -> None:
         self.write_cell(cell, f"{cell[0]} {next(self._serial_numbers)} {self.name}"[:24])
 
-    def send_message(self, recipient: str, suffix: str = "") -> SentMessage | None:
+    def write_emergency(self, is_active: bool) -> None:
+        text = f"help {next(self._serial_numbers)}" if is_active else ""
+        self.write_cell("emergency", {"active": is_active, "text": text})
+
+    def write_place(self, vertex_count: int) -> None:
+        """Change this node's place, or delete it if `vertex_count` is 0."""
+        with self._lock, contextlib.suppress(UnavailableError):
+            if not (client := self._client):
+                return
+            view = client.get_node(self.name)
+            cell = view.places.get(record.PLACE_CELL_NAME)
+            if not (vertex_count or (cell and cell.value)):
+                return
+            # A new place takes the cell of its id's remainder.
+            place_id = (view.address + 1) * len(PLACE_CELL_NAMES)
+            value = _create_place(place_id, next(self._serial_numbers), vertex_count)
+            self._record_write(
+                partial(record.Write, self.name, record.PLACE_CELL_NAME, value),
+                lambda: _request_place_write(client, place_id, value),
+            )
+
+    def send_message(
+        self, recipient: str, suffix: str = "", urgent: bool = False, confirm: bool = False
+    ) -> SentMessage | None:
         with self._lock:
             if not (client := self._client):
                 return None
             text = f"{self.name} {next(self._serial_numbers)} {suffix}".rstrip()
             return self._record_write(
-                partial(record.Send, self.name, recipient, text),
-                lambda: client.send_message(recipient, text),
+                partial(record.Send, self.name, recipient, text, urgent=urgent, confirm=confirm),
+                lambda: client.send_message(recipient, text, urgent=urgent, confirm=confirm),
             )
 
     def poll_views(self, always_recorded_owners: Collection[str]) -> None:
@@ -94,7 +126,7 @@ class RecordingClient:
             self._record_poll(self._read_views(client), ())
 
     def _follow_boot(self, stop_event: threading.Event) -> None:
-        topics: list[Topic] = ["inbox", "writes"]
+        topics: list[Topic] = ["inbox", "writes", "place_writes"]
         if self.is_observer:
             topics.append("nodes")
         start_s = self._recorder.get_time_s()
@@ -177,6 +209,29 @@ class RecordingClient:
             create_event(start_s, self._recorder.get_time_s(), outcome, result)
         )
         return result
+
+
+def _request_write(client: NodeClient, cell: CellName, value: Any) -> CellWrite:
+    if cell == "emergency":
+        return client.set_emergency(value["text"]) if value["active"] else client.clear_emergency()
+    method: Callable[..., CellWrite] = getattr(client, f"set_{cell}")
+    return method(**value) if isinstance(value, dict) else method(value)
+
+
+def _create_place(place_id: int, number: int, vertex_count: int) -> dict[str, Any] | None:
+    points = [
+        {"latitude": (39_370 + index) / 1000, "longitude": (index * index - 121_020) / 1000}
+        for index in range(vertex_count)
+    ]
+    fields = {"place_id": place_id, "name": "hazard", "category": "hazard", "note": f"n {number}"}
+    return fields | {"points": points} if points else None
+
+
+def _request_place_write(client: NodeClient, place_id: int, value: Any) -> CellWrite:
+    if value is None:
+        return client.delete_place(place_id=place_id)
+    place = msgspec.convert(value, Place)
+    return client.set_place(place.name, place.points, place.category, place.note, place_id)
 
 
 def _get_view_key(view: NodeView) -> object:
