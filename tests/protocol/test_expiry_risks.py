@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from cellmesh.protocol.access.coverage import Coverage
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.core.records import POSITION, Cell
 from cellmesh.protocol.core.rows import TICK_MS, Form, Row
@@ -41,7 +42,8 @@ def test_set_covers_the_owners_that_overheard_sets_omitted(ridge, exposed_span):
 
 @pytest.mark.parametrize(("gain", "expected_address"), [(0, 1), (8, 9)])
 def test_heartbeat_of_an_expiring_owner_goes_before_a_fix(ridge, gain, expected_address):
-    selector = RowSelector(ridge.context, ridge.grid, ridge.state)
+    coverage = Coverage(ridge.address, ridge.grid, ridge.state.store)
+    selector = RowSelector(ridge.context, ridge.grid, ridge.state, coverage)
     ridge.state.note_alive([1, 9], 0, 0)
     row = Row(1, Form.FIX, 1, Cell(1, POSITION, TICK_MS, (1, 0)))
     selector.note_rows([row], [row], 0, 0)

@@ -5,6 +5,7 @@ import random
 import pytest
 
 from cellmesh.protocol.access.contention import BACKLOG_ROUNDS, WindowBackoff
+from cellmesh.protocol.access.coverage import Coverage
 from cellmesh.protocol.access.slots import SlotKind, get_slot_grid
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
@@ -46,7 +47,8 @@ def test_weak_sender_persists_while_few_senders_wait(large_grid):
 
 
 def test_fix_after_missed_reports_goes_before_a_regular_one(ridge):
-    selector = RowSelector(ridge.context, ridge.grid, ridge.state)
+    coverage = Coverage(ridge.address, ridge.grid, ridge.state.store)
+    selector = RowSelector(ridge.context, ridge.grid, ridge.state, coverage)
     for address, tick in ((1, 19), (9, 1), (1, 20), (9, 20)):
         ridge.state.note_alive([address], 0, 0)
         row = Row(address, Form.FIX, tick, Cell(address, POSITION, tick * TICK_MS, (tick, 0)))

@@ -105,6 +105,9 @@ class ItemGenerator:
     def _draw_congestion(self):
         return frames.Congestion()
 
+    def _draw_peer_marker(self):
+        return frames.PeerMarker()
+
     def _draw_stamp(self):
         """Return a recent, a future or a converted stamp."""
         rng = self._rng

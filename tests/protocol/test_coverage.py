@@ -1,0 +1,82 @@
+"""What a repeater in a line of 16 infers from the sites: who hears whom, and which send helps."""
+
+import random
+
+import pytest
+
+from cellmesh.protocol.access.coverage import Coverage
+from cellmesh.protocol.access.neighbours import Neighbour
+from cellmesh.protocol.core.records import POSITION, SITE, Cell
+from cellmesh.protocol.core.rows import TICK_MS, Form, Row
+from cellmesh.protocol.provisioning import Enrolment, NodeKind, provision_network
+from cellmesh.protocol.sync.direction import Heading
+from cellmesh.protocol.sync.row_selection import RowSelector
+from cellmesh.protocol.sync.row_spread import RowSpread
+from tests.support.protocol_stack import ProtocolStack
+
+REPEATER_COUNT = 16
+OWN = 6
+SPACING_CELLS = 100
+NEIGHBOURS = {OWN - 1: Neighbour(45, 0), OWN + 1: Neighbour(45, 0)}
+
+
+@pytest.fixture
+def relay(network):
+    kinds = [NodeKind.REPEATER] * REPEATER_COUNT + [NodeKind.HANDHELD] * 20
+    enrolments = [Enrolment(f"n{index}", kind, (), True, 22) for index, kind in enumerate(kinds)]
+    nodes = provision_network(enrolments, network.radio, 45, -120, 20, random.Random(1))
+    relay = ProtocolStack(nodes[OWN])
+    for address in range(REPEATER_COUNT):
+        relay.state.store.set_cell(Cell(address, SITE, 1, (address * SPACING_CELLS, 0)), 0)
+    return relay
+
+
+@pytest.fixture
+def coverage(relay):
+    coverage = Coverage(OWN, relay.grid, relay.state.store)
+    coverage.update_shares(NEIGHBOURS)
+    return coverage
+
+
+def create_fix(address, zone, tick, stamp_tick=None):
+    stamp = (tick if stamp_tick is None else stamp_tick) * TICK_MS
+    return Row(address, Form.FIX, tick, Cell(address, POSITION, stamp, (zone * SPACING_CELLS, 0)))
+
+
+def test_turn_reaches_the_near_zones_and_not_that_of_its_partner(relay, coverage):
+    shares = coverage.shares[OWN]
+    assert shares[OWN] > 0.9 > shares[OWN + 2] > shares[OWN + 4]
+    assert shares[OWN + relay.grid.colour_count] < 0.01
+
+
+def test_there_is_no_estimate_without_a_heard_repeater(coverage):
+    coverage.update_shares({})
+    row = create_fix(20, 0, 1)
+    assert RowSpread(OWN, coverage).note_rows([row], [row], OWN - 1) is None
+
+
+def test_turn_from_the_unserved_side_removes_more_lag_than_a_repeat(coverage):
+    row, factors = create_fix(20, 0, 1), []
+    for sender in (OWN - 2, OWN + 2):
+        spread = RowSpread(OWN, coverage)
+        spread.note_rows([row], [row], OWN - 2)
+        factors.append(spread.note_rows([row], [], sender)[Form.FIX][0])
+    assert factors[1] < factors[0] < 1
+
+
+@pytest.mark.parametrize(("sender", "expected"), [(OWN - 2, True), (OWN + 2, False)])
+def test_send_is_useful_until_a_relay_nearer_to_the_reader_has_sent(coverage, sender, expected):
+    heading = Heading(coverage, OWN, {REPEATER_COUNT - 1})
+    heading.note_send(sender)
+    assert heading.is_useful() == expected
+
+
+def test_position_that_has_lasted_goes_before_an_equally_exposed_new_one(relay, coverage):
+    selector = RowSelector(relay.context, relay.grid, relay.state, coverage)
+    relay.state.note_alive([20, 30], 0, 0)
+    rows = [create_fix(20, 0, 1), create_fix(30, 0, 1)]
+    selector.note_rows(rows, rows, 0, 0)
+    assert selector.list_rows(1, 0)[0][0].address == 20
+    proof = create_fix(30, 0, 4, stamp_tick=1)
+    selector.note_rows([proof], [proof], 0, 0)
+    assert selector.list_rows(1, 0)[0][0].address == 30

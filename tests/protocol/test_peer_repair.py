@@ -1,0 +1,79 @@
+"""Among many repeaters, a radio gets what it has missed from the radios beside it."""
+
+import pytest
+
+from cellmesh.protocol.core.records import STATUS, Cell, Message
+from cellmesh.protocol.values import CellKind
+from cellmesh.protocol.wire.frames import PeerMarker, Update
+from cellmesh.scenario.model import Node, NodeKind, Scenario, Settings
+from cellmesh.simulation.setup import RunSetup
+from cellmesh.simulation.stepping import Simulation
+from tests.support.frame_loss import drop_frames
+from tests.support.inbox import read_texts
+
+REPAIR_TIMEOUT_S = 300
+
+
+@pytest.fixture
+def mesh(tmp_path):
+    """Return eight repeaters, a crew within 100 m, and "far", which is 2 km from that."""
+    nodes = [
+        Node(f"ridge-{index}", NodeKind.REPEATER, 45.02, -120 + index / 200, 15, 27, ())
+        for index in range(8)
+    ]
+    latitudes = {"ana": 45, "ben": 45.0004, "cho": 45.0008, "far": 45.018}
+    nodes += (
+        Node(name, NodeKind.HANDHELD, latitude, -119.98, 1.5, 22, ("#all",))
+        for name, latitude in latitudes.items()
+    )
+    scenario = Scenario("dense", Settings(warmup_s=300, duration_s=1500), tuple(nodes))
+    mesh = Simulation(RunSetup(scenario), tmp_path)
+    mesh.advance(400)
+    return mesh
+
+
+def is_peer_frame(frame):
+    return PeerMarker() in frame.items
+
+
+def has_text(frame):
+    contents = [item.content for item in frame.items if isinstance(item, Update)]
+    return any(
+        isinstance(each, Message) or (isinstance(each, Cell) and each.kind == STATUS)
+        for each in contents
+    )
+
+
+def test_reader_that_misses_every_push_and_answer_is_repaired_by_its_peers(mesh, monkeypatch):
+    reader = mesh.get_index("ana")
+    drop_frames(monkeypatch, lambda frame, _: has_text(frame) and not is_peer_frame(frame), reader)
+    mesh.send_message("far", "#all", "first")
+    mesh.send_message("far", "ben", "private")
+    mesh.send_message("far", "#all", "second")
+    mesh.apply_action("status", ["far"], "on the ridge")
+    mesh.wait_until(lambda: read_texts(mesh, "ana") == ["first", "second"], REPAIR_TIMEOUT_S)
+    mesh.wait_until(lambda: mesh.read_cell("ana", "far", CellKind.STATUS), REPAIR_TIMEOUT_S)
+    assert mesh.read_cell("ana", "far", CellKind.STATUS).value == "on the ridge"
+
+
+def test_reader_asks_the_relays_if_its_peers_never_answer(mesh, monkeypatch):
+    drop_frames(monkeypatch, lambda frame, _: is_peer_frame(frame))
+    mesh.apply_action("pause", ["ana"])
+    mesh.send_message("far", "#all", "missed")
+    mesh.advance(100)
+    mesh.apply_action("resume", ["ana"])
+    mesh.wait_until(lambda: read_texts(mesh, "ana"), REPAIR_TIMEOUT_S)
+    assert read_texts(mesh, "ana") == ["missed"]
+
+
+def test_peers_send_nothing_once_the_reader_has_caught_up(mesh, monkeypatch):
+    frames, reader = [], mesh.get_index("ana")
+    drop_frames(monkeypatch, lambda frame, _: is_peer_frame(frame) and frames.append(frame))
+    drop_frames(monkeypatch, lambda frame, _: has_text(frame) and not is_peer_frame(frame), reader)
+    mesh.send_message("far", "#all", "missed")
+    mesh.advance(REPAIR_TIMEOUT_S)
+    assert read_texts(mesh, "ana") == ["missed"]
+    assert any(map(has_text, frames))
+    frames.clear()
+    mesh.advance(REPAIR_TIMEOUT_S)
+    assert frames == []
