@@ -119,7 +119,6 @@ class FrameDispatcher:
                 self._uplink.voucher.note_neighbour(sender)
             else:
                 self._uplink.voucher.note_relayed_evidence(sender, origin.time_us)
-            self._uplink.reporter.note_turn()
             self._uplink.admission.note_turn(Congestion in map(type, frame.items))
             exposure = 1.0 if self.relay is None else neighbours.compute_nearness(neighbour)
             if sender in self._grid.initial_colours and self._backbone.has_dependent_radio(now_us):

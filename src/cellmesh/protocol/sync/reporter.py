@@ -14,7 +14,7 @@ FULL_ROW_CYCLE_US = 35 * SECOND_US
 MAX_FULL_ROW_CYCLE_COUNT = 5
 HEARTBEAT_CYCLES = 0.6  # Under the shortest time between two of an owner's slots, after rounding.
 MAX_UNECHOED_COUNT = 3  # At a capture rate of 80%, under 1% of the owners lose so many by chance.
-MIN_RETRY_ROW_COUNT = 13  # With fewer in the average turn, a captured report may have had no echo.
+MIN_RETRY_ROW_COUNT = 100  # With fewer in a lap's turns, a captured report may have had no echo.
 FULL_ROW_GROUP_SIZE = 16  # So many successive owners share the cycle of their full rows.
 FIRST_SET_US = (MAX_AGE_STEPS + 2) * LIVENESS_STEP_US  # In a cold start, most echoes come by then.
 SPREAD_US = 2 * LIVENESS_STEP_US  # Of evidence, to the weakest readers of a large mesh.
@@ -41,7 +41,7 @@ class Reporter:
         self._is_full_row_due = False
         self._is_full_row_lost = False  # Then the next cycle has another, once.
         self._relayed_row_count = 0  # Of any owner's rows with cells, in the turns since an echo.
-        self._spare_row_count = 0  # Since the last report, beyond the minimum of each turn.
+        self._cycle_row_count = 0  # The same, since the last report.
         self._partial_echo_count = 0  # Successive reports whose telemetry no echo had.
         self.fix_us = 0  # When the client last wrote a position, changed or not.
         self.unechoed_row: Row | None = None  # The last report.
@@ -50,14 +50,11 @@ class Reporter:
         # Staggered by address: by each owner's own timer, full rows would coincide.
         phase = self._grid.get_cycle(self._address, slot) + self._address // FULL_ROW_GROUP_SIZE
         self._is_full_row_due |= phase % self._full_row_cycle_count == 0 or self._is_full_row_lost
-        self._is_full_row_lost, self._spare_row_count = False, 0
-
-    def note_turn(self) -> None:
-        self._spare_row_count -= MIN_RETRY_ROW_COUNT
+        self._is_full_row_lost, self._cycle_row_count = False, 0
 
     def note_relayed_rows(self, row_count: int) -> None:
         self._relayed_row_count += row_count
-        self._spare_row_count += row_count
+        self._cycle_row_count += row_count
 
     def choose_row(self, now_us: int) -> Row | None:
         """Return the row that is due, if any."""
@@ -99,7 +96,7 @@ class Reporter:
     def needs_retry(self) -> bool:
         """Return whether the last report seems lost. Lost telemetry first waits for a cycle."""
         row = self.unechoed_row
-        if self.has_many_repeaters and self._spare_row_count <= 0:
+        if self.has_many_repeaters and self._cycle_row_count < MIN_RETRY_ROW_COUNT:
             return False
         return row is not None and (
             row.tick > self._echoed_tick + 1
