@@ -87,7 +87,7 @@ class ProtocolStack:
         )
         bodies = MessageBodies(self.provisioning.private_key)
         self.state = NodeState(self.context, bodies, self.grid.catch_up_us)
-        self.framer = Framer(self.context, self.grid, self.state.clock)
+        self.framer = Framer(self.context, self.grid, self.state)
         if is_clock_set:
             self.state.note_clock(None, 0)
         self.sync_effects()

@@ -9,6 +9,7 @@ import numpy as np
 
 from cellmesh.analysis.checks.messages import check_messages
 from cellmesh.analysis.checks.owners import check_owners
+from cellmesh.analysis.checks.roster import check_roster
 from cellmesh.analysis.checks.stuck import check_stuck_copies
 from cellmesh.analysis.details import DetailWriter, NamedLag, NamedViolation, name_lags
 from cellmesh.analysis.history.reading import History
@@ -70,6 +71,7 @@ def check_run(
     log = totals.log
     check_owners(run, totals.first_held_us, log)
     check_messages(run, log)
+    check_roster(run, log)
     check_stuck_copies(run, totals.outdated_periods, totals.first_held_us, log)
     isolation = measure_isolation(run)
     outcomes = measure_messages(run, readers.periods)
@@ -191,5 +193,6 @@ def _summarize_events(history: History) -> Figures:
         ),
         "gone_report_count": count_events(EventType.OWNER_GONE),
         "refused_cell_write_count": count_events(EventType.CELL_WRITE_REFUSED),
+        "refused_roster_change_count": count_events(EventType.ROSTER_REFUSED),
         "skipped_status_count": count_events(EventType.CELL_WRITE_SKIPPED),
     }

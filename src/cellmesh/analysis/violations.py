@@ -38,6 +38,9 @@ class ViolationKind(StrEnum):
     LATE_MARK_MISSING = "late_mark_missing"
     AGE_UNDERSTATED = "age_understated"
     FALSE_HISTORY_RESET = "false_history_reset"
+    # The roster.
+    UNSIGNED_ROSTER_CHANGE = "unsigned_roster_change"
+    REVOKED_RADIO_ACCEPTED = "revoked_radio_accepted"
     # Frames.
     PURPOSE_SIZES_MISMATCH = "purpose_sizes_mismatch"
     # These have their own keys in summary.json.

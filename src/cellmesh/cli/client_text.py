@@ -39,12 +39,14 @@ def format_age(age_s: float | None) -> str:
 
 def format_node_row(node: NodeView) -> list[str]:
     name, position, telemetry = node.name, node.position, node.telemetry
+    if node.roster_name not in (None, name):
+        name += f" = {node.roster_name}"
     if node.display_name and node.display_name.value != name:
         name += f" ({node.display_name.value})"
     return [
         escape_text(name),
         node.kind,
-        node.state.replace("_", " "),
+        "revoked" if node.is_revoked else node.state.replace("_", " "),
         format_age(node.last_heard_s),
         format_position(position.value) if position else "-",
         format_age(position.age_s if position else None),

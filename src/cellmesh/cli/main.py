@@ -34,6 +34,7 @@ COMMAND_MODULES = {
     "set": "client",
     "sos": "client",
     "watch": "client",
+    "roster": "roster",
     "stop": "drills",
     "kill": "drills",
     "start": "drills",

@@ -104,6 +104,7 @@ def report_outcomes(
     is_flag=True,
     help="Add urgent messages, confirmed orders and emergencies.",
 )
+@click.option("--roster", "has_roster_changes", is_flag=True, help="Add roster changes.")
 @click.option("--reduce", "should_reduce", is_flag=True, help="Minimize each failure's faults.")
 @click.option("--faults", metavar="N,N|none", help="For one seed: apply only these faults.")
 @click.option(
@@ -122,6 +123,7 @@ def soak_command(
     scheduler: str | None,
     max_failure_count: int,
     is_fire_day: bool,
+    has_roster_changes: bool,
     should_reduce: bool,
     faults: str | None,
     output_directory: Path | None,
@@ -143,10 +145,12 @@ def soak_command(
         raise InputError("--faults and --output need a single --seed")
     fault_numbers = None
     if faults is not None:
-        case = CaseKey(first_seed, is_fire_day=is_fire_day).create_case()
+        case = CaseKey(first_seed, None, None, is_fire_day, has_roster_changes).create_case()
         fault_numbers = parse_fault_numbers(faults, len(case.faults))
     seeds = itertools.islice(iterate_seeds(first_seed, sizes), seed_count)
-    keys = (CaseKey(each, protocol, fault_numbers, is_fire_day) for each in seeds)
+    keys = (
+        CaseKey(each, protocol, fault_numbers, is_fire_day, has_roster_changes) for each in seeds
+    )
     if output_directory is not None:
         if scheduler is not None:
             raise InputError("--output keeps a run of this machine, so it excludes --scheduler")

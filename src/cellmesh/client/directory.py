@@ -17,6 +17,14 @@ _RETIRED_PROTOCOL = "cells-contention"
 _RETIRED_OPTIONS = ("access", "second_pass")
 
 
+class AddedRadio(msgspec.Struct, frozen=True):
+    name: str
+    kind: str
+    latitude: float
+    longitude: float
+    channels: tuple[str, ...]
+
+
 class Manifest(msgspec.Struct, frozen=True):
     format_version: int
     mesh_id: str
@@ -27,9 +35,17 @@ class Manifest(msgspec.Struct, frozen=True):
     share_count: int
     node_names: tuple[str, ...]  # By address.
     first_record_format: int = 1  # No node of this mesh has stored an earlier record format.
+    added_radios: tuple[AddedRadio, ...] = ()  # The last of `node_names`. Share 0 has them.
 
-    def list_share_addresses(self, share: int) -> range:
-        return range(share, len(self.node_names), self.share_count)
+    @property
+    def scenario_node_count(self) -> int:
+        return len(self.node_names) - len(self.added_radios)
+
+    def get_share(self, address: int) -> int:
+        return address % self.share_count if address < self.scenario_node_count else 0
+
+    def list_share_addresses(self, share: int) -> list[int]:
+        return [each for each in range(len(self.node_names)) if self.get_share(each) == share]
 
     def get_address(self, name: str) -> int:
         return self.node_names.index(resolve_name("node", name, self.node_names))

@@ -3,12 +3,21 @@
 import contextlib
 import os
 from collections.abc import Iterable
-from typing import cast
+from typing import TypeVar, cast
 
 from cellmesh.client.connection import Connection
 from cellmesh.client.directory import DataDirectory
 from cellmesh.client.model import MeshStatus
-from cellmesh.client.requests import ControlRequest, DrillAction, GetStatus, RunDrill
+from cellmesh.client.requests import (
+    ControlRequest,
+    DrillAction,
+    GetStatus,
+    ProvisionRadio,
+    RadioIdentity,
+    RunDrill,
+)
+
+T = TypeVar("T")
 
 
 class MeshClient:
@@ -18,17 +27,21 @@ class MeshClient:
         self._timeout_s = timeout_s
 
     def get_status(self) -> MeshStatus:
-        return self._send_request(GetStatus())
+        return self._send_request(GetStatus(), MeshStatus)
 
     def run_drill(self, action: DrillAction, node_names: Iterable[str] = ()) -> MeshStatus:
         """Return once the action has taken effect. "heal" without nodes ends all partitions."""
-        return self._send_request(RunDrill(action, tuple(node_names)))
+        return self._send_request(RunDrill(action, tuple(node_names)), MeshStatus)
 
-    def _send_request(self, request: ControlRequest) -> MeshStatus:
+    def provision_radio(self, request: ProvisionRadio) -> RadioIdentity:
+        """Create and boot a walk-in, unless a node has that name. `RosterClient` enrols it."""
+        return self._send_request(request, RadioIdentity)
+
+    def _send_request(self, request: ControlRequest, result_type: type[T]) -> T:
         connection = Connection(
             self._directory.control_socket_path,
             f"the mesh in {self._directory.path}",
             self._timeout_s,
         )
         with contextlib.closing(connection):
-            return cast(MeshStatus, connection.send_request(request, MeshStatus))
+            return cast(T, connection.send_request(request, result_type))

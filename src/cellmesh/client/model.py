@@ -79,6 +79,8 @@ class NodeView(Struct, frozen=True, tag="node", omit_defaults=True):
     is_last_write_missing: bool = False  # Its shutdown notice names a write that has not arrived.
     is_reader_isolated: bool = False  # The node hears nobody, so its gone report says little.
     emergency: Cell[Emergency] | None = None
+    roster_name: str | None = None  # The administrator's. `name` never changes.
+    is_revoked: bool = False  # Then it is gone for good.
 
     def apply_late_cells(self) -> "NodeView":
         """Return the view with `late_cells`, if any, as its cells."""
@@ -188,6 +190,24 @@ class InboxGap(Struct, frozen=True, tag="gap"):
 InboxItem = InboxMessage | InboxGap
 # Released clients fail on any other type, so API version 1 can gain only fields.
 Change = NodeView | InboxMessage | InboxGap | SentMessage | CellWrite
+
+
+class RosterEntry(Struct, frozen=True):
+    """One radio, as the connected node knows it."""
+
+    address: int
+    name: str
+    roster_name: str | None
+    kind: str
+    channels: tuple[str, ...]
+    state: Literal["member", "walk_in", "revoked"]
+    is_pending: bool  # This node signed a change of it, and no other is known to hold that.
+
+
+class Roster(Struct, frozen=True):
+    entries: list[RosterEntry]  # In address order.
+    key_switch_in_s: float  # Until the last revocation replaces the network key, or 0.
+    exposed_names: tuple[str, ...]  # Revoked radios that can derive that key. Revoke them again.
 
 
 class NodeProcess(Struct, frozen=True):

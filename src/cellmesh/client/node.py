@@ -73,10 +73,10 @@ class NodeClient(_ConnectionOwner):
         directory = DataDirectory(data_directory)
         manifest = directory.read_manifest()
         address = manifest.get_address(node_name)
-        if address not in manifest.list_share_addresses(manifest.share):
+        if manifest.get_share(address) != manifest.share:
             raise UnavailableError(
                 f"node {node_name!r} runs on the machine that hosts share "
-                f"{address % manifest.share_count}; use the data directory there"
+                f"{manifest.get_share(address)}; use the data directory there"
             )
         path = directory.get_node_socket_path(address)
         self._connect = functools.partial(Connection, path, f"node {node_name!r}", timeout_s)

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Raw, Struct
 
-from cellmesh.client.model import CellName, Topic, Version
+from cellmesh.client.model import CellName, Position, Topic, Version
 
 MAX_REQUEST_SIZE_BYTES = 256 * 1024
 MAX_INBOX_PAGE_SIZE = 1000
@@ -98,6 +98,51 @@ class ExportDatabase(Request, tag="export_database"):
     pass
 
 
+Address = Annotated[int, Meta(ge=0, lt=1024)]
+Channels = Annotated[tuple[Name, ...], Meta(max_length=64)]
+Key = Annotated[bytes, Meta(min_length=32, max_length=32)]
+RadioKind = Literal["handheld", "vehicle", "repeater"]
+
+
+class RadioIdentity(Struct, frozen=True):
+    """What the launcher has provisioned a radio with."""
+
+    address: Address
+    name: Name
+    kind: RadioKind
+    channels: Channels
+    public_key: Key
+
+
+class GetRoster(Request, tag="get_roster"):
+    pass
+
+
+class ValidateAddition(Request, tag="validate_addition"):
+    name: Name
+
+
+class AddRadio(Request, tag="add_radio"):
+    administrator_key: Key
+    identity: RadioIdentity
+    channels: Channels | None = None
+
+
+class SetRadio(Request, tag="set_radio"):
+    administrator_key: Key
+    name: Name
+    roster_name: Name | None = None
+    channels: Channels | None = None
+
+
+class RevokeRadio(Request, tag="revoke_radio"):
+    administrator_key: Key
+    name: Name
+    revoked_addresses: tuple[Address, ...] = ()  # Revoked earlier.
+
+
+RosterRequest = AddRadio | SetRadio | RevokeRadio
+
 NodeRequest = (
     GetInfo
     | ListNodes
@@ -116,6 +161,9 @@ NodeRequest = (
     | ReadInbox
     | Subscribe
     | ExportDatabase
+    | GetRoster
+    | ValidateAddition
+    | RosterRequest
 )
 
 DrillAction = Literal["stop", "kill", "start", "partition", "heal"]
@@ -130,7 +178,14 @@ class RunDrill(Request, tag="run_drill"):
     nodes: tuple[Name, ...] = ()
 
 
-ControlRequest = GetStatus | RunDrill
+class ProvisionRadio(Request, tag="provision_radio"):
+    name: Name
+    position: Position
+    kind: RadioKind = "handheld"
+    channels: Channels | None = None
+
+
+ControlRequest = GetStatus | RunDrill | ProvisionRadio
 
 
 class Error(Struct):

@@ -53,6 +53,14 @@ class NodeLocator:
             stack.pop_all()
         return node
 
+    def read_node_names(self) -> tuple[str, ...]:
+        """Return `node_names`, and those of the radios that were added since."""
+        with contextlib.suppress(InputError):  # A restore may be replacing the manifest.
+            manifest = DataDirectory(self.data_directory).read_manifest()
+            if manifest.mesh_id == self.mesh_id:
+                return manifest.node_names
+        return self.node_names
+
     def get_state_path(self, prefix: str, extension: str) -> Path:
         """Return the path of a file that a gateway keeps for this node."""
         return self.data_directory / "gateways" / f"{prefix}-{self.address}.{extension}"

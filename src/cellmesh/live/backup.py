@@ -78,7 +78,7 @@ def resolve_addresses(
         if address not in share_addresses:
             raise InputError(
                 f"node {manifest.node_names[address]!r} is of share "
-                f"{address % manifest.share_count}, but {directory.path} holds share "
+                f"{manifest.get_share(address)}, but {directory.path} holds share "
                 f"{manifest.share}; use the data directory on that node's machine"
             )
     return addresses

@@ -8,6 +8,11 @@ import signal
 from collections.abc import Callable, Coroutine
 from typing import Any
 
+from cellmesh.client.administrator_file import (
+    ADMINISTRATOR_NAME,
+    AdministratorFile,
+    write_administrator_file,
+)
 from cellmesh.client.directory import DataDirectory
 from cellmesh.client.model import MeshStatus
 from cellmesh.errors import InputError
@@ -61,6 +66,9 @@ def run_mesh(
             mesh = new_mesh
         else:
             mesh = load_mesh(directory, request)
+        if not (directory.path / ADMINISTRATOR_NAME).exists():
+            with contextlib.suppress(InputError):  # A full disk delays only roster changes.
+                write_administrator_file(directory, AdministratorFile(mesh.administrator_key))
         launcher = Launcher(directory, mesh, speed)
         _run_until_signal(
             launcher.run(remote_access, lambda status: report_ready(status, bound_address)),

@@ -4,13 +4,15 @@ from collections.abc import Iterable, Sequence
 
 import msgspec
 
+from cellmesh.protocol.key_tree import derive_node_labels
 from cellmesh.protocol.provisioning import Member, Network, Provisioning
 
 
-class NodeKeys(msgspec.Struct, frozen=True):
+class NodeKeys(msgspec.Struct, frozen=True, omit_defaults=True):
     member: Member
     private_key: bytes
     max_tx_power_dbm: int
+    key_tree_labels: bytes = b""  # They are not stored, but derived for each agent.
 
 
 class MeshKeys(msgspec.Struct, frozen=True):
@@ -27,9 +29,15 @@ class MeshKeys(msgspec.Struct, frozen=True):
             },
         )
 
-    def select_nodes(self, addresses: Iterable[int]) -> "MeshKeys":
-        return MeshKeys(self.network, {address: self.nodes[address] for address in addresses})
+    def select_nodes(self, addresses: Iterable[int], administrator_key: bytes) -> "MeshKeys":
+        nodes = {
+            address: msgspec.structs.replace(
+                self.nodes[address], key_tree_labels=derive_node_labels(administrator_key, address)
+            )
+            for address in addresses
+        }
+        return MeshKeys(self.network, nodes)
 
     def get_provisioning(self, address: int) -> Provisioning:
         node = self.nodes[address]
-        return Provisioning(self.network, node.member, node.private_key, node.max_tx_power_dbm)
+        return Provisioning(self.network, *msgspec.structs.astuple(node))

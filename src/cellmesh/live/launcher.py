@@ -7,6 +7,7 @@ import logging
 import math
 import os
 import secrets
+import signal
 import socket
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -18,13 +19,14 @@ from cellmesh.channel.medium import Medium
 from cellmesh.client.connection import UnavailableError
 from cellmesh.client.directory import DataDirectory
 from cellmesh.client.model import MeshStatus, NodeProcess
-from cellmesh.client.requests import ControlRequest, RunDrill
+from cellmesh.client.requests import ControlRequest, ProvisionRadio, RadioIdentity, RunDrill
 from cellmesh.errors import InputError
+from cellmesh.live.added_radios import parse_added_radio
 from cellmesh.live.agent import run_local_agent
 from cellmesh.live.api_server import ApiServer
 from cellmesh.live.channel_process import run_channel
 from cellmesh.live.clock import MeshClock
-from cellmesh.live.mesh_directory import StoredMesh, TimeCheckpoint
+from cellmesh.live.mesh_directory import StoredMesh, TimeCheckpoint, store_added_radios
 from cellmesh.live.messages import Assignment, Dismiss, Message
 from cellmesh.live.player import ScenarioPlayer, log_action_errors
 from cellmesh.live.processes import ChildProcess
@@ -32,6 +34,8 @@ from cellmesh.live.remote_listener import RemoteListener
 from cellmesh.live.router import AgentSession, Router
 from cellmesh.live.wall_clock import WallClock
 from cellmesh.scenario.model import Action
+from cellmesh.scenario.names import NodeLookup
+from cellmesh.simulation.administrator import Administrator
 from cellmesh.simulation.forking import describe_exit_status, fork_process
 
 # Agents wake their receivers in parallel. See journal/live-timing.md.
@@ -73,13 +77,25 @@ class Launcher:
             len(mesh.scenario.nodes), mesh.scenario.settings.channel.loss_probability, clock
         )
         self._player = ScenarioPlayer(
-            mesh.scenario, router, clock, directory, start_us, mesh.manifest.list_share_addresses(0)
+            mesh.scenario,
+            router,
+            clock,
+            directory,
+            start_us,
+            mesh.manifest.list_share_addresses(0),
+            Administrator(
+                mesh.administrator_key, [each.member for each in mesh.keys.nodes.values()]
+            ),
         )
         self._wall_clock = WallClock(directory, clock)
         self._wall_clock.store_lead()
         self._listener = RemoteListener(self._manifest, router, clock, self._create_assignment)
         self._server = ApiServer(ControlRequest, self._handle_request)
         self._channel_pid: int | None = None
+        self._channel: ChildProcess | None = None
+        self._is_channel_current = asyncio.Event()  # It runs, and has every node.
+        self._provisioning_lock = asyncio.Lock()
+        self._tasks = asyncio.TaskGroup()
 
     def request_stop(self) -> None:
         """Make the cancellation of `run` end the nodes of the other machines too."""
@@ -95,7 +111,7 @@ class Launcher:
         agent_count = math.ceil(len(local_nodes) / MAX_NODE_COUNT_PER_AGENT)
         first_boots = [_FirstBoot() for _ in range(agent_count)]
         try:
-            async with asyncio.TaskGroup() as tasks:
+            async with self._tasks as tasks:
                 tasks.create_task(self._supervise_channel())
                 for index, first_boot in enumerate(first_boots):
                     nodes = local_nodes[index::agent_count]
@@ -133,22 +149,27 @@ class Launcher:
             msgspec.structs.replace(self._manifest, share=share),
             self._mesh.scenario.settings.seed,
             self._clock.speed,
-            self._mesh.keys.select_nodes(nodes),
+            self._mesh.keys.select_nodes(nodes, self._mesh.administrator_key),
             self._wall_clock.origin_s,
         )
 
     async def _supervise_channel(self) -> None:
         while True:
-            process = ChildProcess(
+            medium = self._medium
+            self._channel = process = ChildProcess(
                 "the channel",
-                partial(run_channel, self._medium, self._clock),
+                partial(run_channel, medium, self._clock),
                 self._router.handle_channel_message,
             )
             self._channel_pid = process.pid
             await process.open_link()
-            self._router.attach_channel(process.link)
+            if medium is self._medium:
+                self._router.attach_channel(process.link)
+                self._is_channel_current.set()
             exit_status = await process.wait_for_exit()
             self._channel_pid = None
+            if medium is not self._medium:
+                continue
             _logger.warning("the channel %s; restarting it", describe_exit_status(exit_status))
             await asyncio.sleep(RESTART_DELAY_S)
 
@@ -187,10 +208,36 @@ class Launcher:
             self._router.detach_agent(session)
         return exit_status
 
-    async def _handle_request(self, request: ControlRequest) -> MeshStatus:
+    async def _handle_request(self, request: ControlRequest) -> MeshStatus | RadioIdentity:
+        if isinstance(request, ProvisionRadio):
+            async with self._provisioning_lock:
+                return await self._provision_radio(request)
         if isinstance(request, RunDrill):
             await self._run_drill(request)
         return self._get_status()
+
+    async def _provision_radio(self, request: ProvisionRadio) -> RadioIdentity:
+        address = NodeLookup(self._mesh.scenario.nodes).find_index(request.name)
+        if address is None:
+            address = len(self._mesh.scenario.nodes)
+            mesh = self._mesh.add_radio(parse_added_radio(request, self._mesh.scenario))
+            medium = Medium(mesh.scenario)
+            store_added_radios(self._directory, mesh.manifest)
+            self._mesh, self._manifest, self._medium = mesh, mesh.manifest, medium
+            self._router.add_node()
+            self._player.add_nodes(mesh.scenario)
+            self._is_channel_current.clear()
+            if self._channel:
+                self._channel.send_signal(signal.SIGKILL)
+            await self._is_channel_current.wait()
+            first_boot = _FirstBoot()
+            self._tasks.create_task(self._supervise_agent([address], first_boot))
+            if errors := await asyncio.shield(first_boot.errors):
+                raise UnavailableError("; ".join(errors))
+        member = self._mesh.keys.nodes[address].member
+        return RadioIdentity(
+            address, member.name, member.kind.value, member.channels, member.public_key
+        )
 
     async def _run_drill(self, drill: RunDrill) -> None:
         action = _DRILL_ACTIONS[drill.action]

@@ -8,17 +8,20 @@ import secrets
 import shutil
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
+from functools import reduce
 from pathlib import Path
 
 import msgspec
 
-from cellmesh.client.directory import FORMAT_VERSION, DataDirectory, Manifest
+from cellmesh.client.directory import FORMAT_VERSION, AddedRadio, DataDirectory, Manifest
 from cellmesh.errors import InputError
+from cellmesh.live.added_radios import create_node, derive_node_keys
 from cellmesh.live.keys import MeshKeys
 from cellmesh.live.provisioned_values import refuse_edited_values
 from cellmesh.node.protocols import DEFAULT_PROTOCOL, get_node_factory, run_trial_boot
 from cellmesh.protocol.core.node_state import RECORD_FORMAT_VERSION
 from cellmesh.protocol.provisioning import DutyCycleError
+from cellmesh.protocol.signatures import derive_administrator_key, derive_public_key
 from cellmesh.scenario.geometry import NO_FIX
 from cellmesh.scenario.loading import load_scenario, load_written_scenario
 from cellmesh.scenario.model import REFERENCE_SENSITIVITY_DBM, Scenario
@@ -59,6 +62,26 @@ class StoredMesh:
     manifest: Manifest
     scenario: Scenario
     keys: MeshKeys
+
+    @property
+    def administrator_key(self) -> bytes:
+        nodes, addresses = self.keys.nodes, range(self.manifest.scenario_node_count)
+        private_keys = (nodes[address].private_key for address in addresses)
+        return derive_administrator_key(self.keys.network.key, private_keys)
+
+    def add_radio(self, radio: AddedRadio) -> "StoredMesh":
+        """Return the mesh with `radio` at the next address. Nothing is written."""
+        node, address = create_node(radio), len(self.scenario.nodes)
+        node_keys = derive_node_keys(self.administrator_key, address, node)
+        return StoredMesh(
+            msgspec.structs.replace(
+                self.manifest,
+                node_names=(*self.manifest.node_names, radio.name),
+                added_radios=(*self.manifest.added_radios, radio),
+            ),
+            replace(self.scenario, nodes=(*self.scenario.nodes, node)),
+            MeshKeys(self.keys.network, self.keys.nodes | {address: node_keys}),
+        )
 
 
 class TimeCheckpoint:
@@ -185,6 +208,15 @@ def write_mesh(directory: DataDirectory, mesh: StoredMesh) -> None:
         raise InputError(f"cannot write to {directory.path}: {error.strerror}") from error
 
 
+def store_added_radios(directory: DataDirectory, manifest: Manifest) -> None:
+    """The options of `manifest` may be those of one launch, so the stored ones are kept."""
+    manifest = msgspec.structs.replace(manifest, options=directory.read_manifest().options)
+    try:
+        write_private_file(directory.manifest_path, msgspec.json.encode(manifest))
+    except OSError as error:
+        raise InputError(f"cannot write {directory.manifest_path}: {error.strerror}") from error
+
+
 def load_mesh(directory: DataDirectory, request: MeshRequest) -> StoredMesh:
     """Refuse a request for a different mesh. Its options override the stored ones."""
     manifest = directory.read_manifest()
@@ -205,20 +237,28 @@ def load_mesh(directory: DataDirectory, request: MeshRequest) -> StoredMesh:
             f"{directory.path} holds a scenario that differs from {source}; "
             "omit the scenario to resume, or choose another --data-directory"
         )
-    if tuple(node.name for node in scenario.nodes) != manifest.node_names:
+    names, added_radios = manifest.node_names[: manifest.scenario_node_count], manifest.added_radios
+    if tuple(node.name for node in scenario.nodes) != names:
         raise InputError(
             f"the nodes in {directory.path / SCENARIO_NAME} were edited; restore the names and "
-            f"their order as in {directory.manifest_path}, or choose another --data-directory"
+            f"their order as in {directory.manifest_path}, and use `cellmesh roster`"
         )
-    manifest = msgspec.structs.replace(manifest, options={**manifest.options, **request.options})
+    options = {**manifest.options, **request.options}
+    manifest = msgspec.structs.replace(manifest, options=options, node_names=names, added_radios=())
     keys = _read_keys(directory.path / KEYS_NAME)
     refuse_edited_values(directory.path / SCENARIO_NAME, scenario, keys)
     if source is None:
         log_notices(scenario)
-    # The stored radio settings of an earlier release lack `max_duty_cycle`.
-    network = replace(keys.network, radio=create_radio_settings(scenario.settings.radio))
+    # An earlier release stored neither `max_duty_cycle` nor the administrator's public key.
+    mesh = StoredMesh(manifest, scenario, keys)
+    network = replace(
+        keys.network,
+        radio=create_radio_settings(scenario.settings.radio),
+        administrator_public_key=derive_public_key(mesh.administrator_key),
+    )
+    mesh = replace(mesh, keys=MeshKeys(network, keys.nodes))
     try:
-        return _validate_options(StoredMesh(manifest, scenario, MeshKeys(network, keys.nodes)))
+        return _validate_options(reduce(StoredMesh.add_radio, added_radios, mesh))
     except InputError as error:
         if not isinstance(error.__cause__, DutyCycleError):
             raise

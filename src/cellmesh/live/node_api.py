@@ -1,7 +1,6 @@
 """The node API: the requests that one node process serves. See docs/client-api.md."""
 
 import asyncio
-import re
 import time
 from collections import defaultdict
 from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
@@ -13,7 +12,7 @@ from cellmesh.analysis.history.recorder import NodeRecorder
 from cellmesh.analysis.history.schema import Copy, MessageKey
 from cellmesh.client import requests
 from cellmesh.client.connection import UnavailableError
-from cellmesh.client.directory import Manifest, resolve_name
+from cellmesh.client.directory import Manifest
 from cellmesh.client.model import (
     API_VERSION,
     CellWrite,
@@ -33,11 +32,13 @@ from cellmesh.live.cursors import count_read_entries
 from cellmesh.live.messages import WriteId
 from cellmesh.live.node_driver import NodeDriver
 from cellmesh.live.node_store import NodeStore
+from cellmesh.live.roster_api import RosterApi, list_numbers, resolve_numbered_name
 from cellmesh.live.subscriptions import Subscriber
 from cellmesh.node import writes
 from cellmesh.node.host import NodeUnavailableError, WriteResult
 from cellmesh.protocol import effects as events
 from cellmesh.protocol.interface import AlertingNode, MeshNode, OwnerState, WriteState
+from cellmesh.protocol.roster_interface import RosterEntry
 from cellmesh.protocol.values import CellCopy, MessageId, WriteRefusedError
 
 # The cells that the scenario writes periodically, unless a client has set them.
@@ -82,6 +83,7 @@ class NodeApi:
         self._manifest = manifest
         self._member = driver.host.provisioning.member
         self._cell_states = CellStates(store)
+        self._roster = RosterApi(manifest, self._get_node)
         self._subscribers: set[Subscriber] = set()
         self._shown_copies = defaultdict[int, dict[int, CellCopy]](dict)  # By owner and kind.
         self._own_copies: dict[int, CellCopy] = {}  # By kind.
@@ -129,7 +131,7 @@ class NodeApi:
             case requests.ListNodes():
                 return [views.convert_owner(owner, now_us) for owner in node.list_owners(now_us)]
             case requests.GetNode(name):
-                if owner := node.get_owner(now_us, self._manifest.get_address(name)):
+                if owner := node.get_owner(now_us, self._roster.resolve_address(name)):
                     return views.convert_owner(owner, now_us)
                 raise InputError(f"node {self._member.name!r} has not heard of {name!r}")
             case requests.SetPosition(latitude, longitude):
@@ -169,6 +171,16 @@ class NodeApi:
                 return Stream(self._generate_changes(subscriber))
             case requests.ExportDatabase():
                 return self._store.export_database()
+            case requests.GetRoster():
+                return self._roster.get_roster()
+            case requests.ValidateAddition(name):
+                self._roster.validate_addition(name)
+                return None
+            case requests.AddRadio() | requests.SetRadio() | requests.RevokeRadio():
+                write = writes.RosterWrite(self._roster.create_change(request))
+                entry = await self._complete_write(write)
+                assert isinstance(entry, RosterEntry)
+                return self._roster.convert_entry(entry)
             case _:
                 assert_never(request)
 
@@ -180,12 +192,13 @@ class NodeApi:
 
     def _get_info(self, node: MeshNode, now_us: int) -> NodeInfo:
         self._store.write_checkpoint()
+        own_view = node.get_owner(now_us, self._member.address)
         return NodeInfo(
             api_version=API_VERSION,
             address=self._member.address,
             name=self._member.name,
             kind=self._member.kind,
-            channels=self._member.channels,
+            channels=(own_view.member if own_view else self._member).channels,
             protocol=self._manifest.protocol,
             speed=self._driver.clock.speed,
             uptime_s=now_us / 1e6,
@@ -208,7 +221,7 @@ class NodeApi:
         """Return the provisioned spelling of a node's or a channel's name."""
         if not recipient.startswith("#"):
             try:
-                return _resolve_numbered_name("node", recipient, self._manifest.node_names)
+                return self._get_name(self._roster.resolve_address(recipient))
             except InputError:
                 for channel in self._list_channels():
                     if _get_name_parts(channel) == _get_name_parts(recipient):
@@ -217,7 +230,11 @@ class NodeApi:
                 raise
         if recipient in self._member.channels:
             return recipient
-        return _resolve_numbered_name("channel", recipient, self._list_channels())
+        return resolve_numbered_name("channel", recipient, self._list_channels())
+
+    def _get_name(self, address: int) -> str:
+        assert self._host.node is not None
+        return self._roster.get_name(self._host.node, address)
 
     def _list_channels(self) -> list[str]:
         node, now_us = self._get_node()
@@ -233,9 +250,8 @@ class NodeApi:
         self._store.write_checkpoint()
         items = map(views.convert_inbox_entry, self._store.read_inbox(start_index, limit))
         # The protocol stores a placeholder for a walk-in whose name it has not heard yet.
-        names = self._manifest.node_names
         return [
-            replace(item, sender=names[item.sender_address], ordinal=ordinal)
+            replace(item, sender=self._get_name(item.sender_address), ordinal=ordinal)
             for ordinal, item in enumerate(items, start_index + 1)
         ]
 
@@ -260,7 +276,7 @@ class NodeApi:
         finally:
             self._store.next_idempotency_key = None
 
-    async def _write(self, write: writes.Write) -> CellWrite | SentMessage:
+    async def _complete_write(self, write: writes.Write) -> CellCopy | MessageId | RosterEntry:
         future: asyncio.Future[WriteResult] = asyncio.Future()
         self._submit_write(write, future.set_result)
         result = await future
@@ -268,6 +284,11 @@ class NodeApi:
             raise InputError(str(result))
         if isinstance(result, NodeUnavailableError):
             raise UnavailableError(str(result))
+        return result
+
+    async def _write(self, write: writes.Write) -> CellWrite | SentMessage:
+        result = await self._complete_write(write)
+        assert not isinstance(result, RosterEntry)
         if isinstance(result, MessageId):
             return self._store.sent_messages[views.format_message_id(result)]
         if cell := _PERIODIC_CELLS.get(type(write)):
@@ -334,6 +355,7 @@ class NodeApi:
         for copy in effects.shown_copies:
             self._shown_copies[copy.owner][copy.kind] = copy
         self._notify_owners([copy.owner for copy in effects.shown_copies] + effects.changed_owners)
+        has_roster_changed = False
         for event in effects.events:
             match event:
                 case events.CellStored(copy):
@@ -359,6 +381,8 @@ class NodeApi:
                 case events.MessageConfirmed(message_id):
                     if self._update_confirmation(message_id):
                         self._notify_message(message_id)
+                case events.RosterChanged():
+                    has_roster_changed = True
                 case events.ReceiptReceived(message_id):
                     self._advance_message(message_id, "delivered")
                 case events.MessageExpired(message_id):
@@ -375,6 +399,9 @@ class NodeApi:
                 case events.MessageDelivered() | events.GapNoticed() | events.HistoryReset():
                     for subscriber in self._subscribers:
                         subscriber.notify_inbox()
+        for key in list(self._store.sent_messages) if has_roster_changed else ():
+            if self._update_confirmation(message_id := views.parse_message_id(key)):
+                self._notify_message(message_id)
 
     def _notify_owners(self, addresses: list[int]) -> None:
         for subscriber in self._subscribers:
@@ -388,7 +415,7 @@ class NodeApi:
             return False
         if (view := node.get_confirmation(message_id)) is None:
             return False
-        missing = tuple(self._manifest.node_names[address] for address in view.missing)
+        missing = tuple(map(self._get_name, view.missing))
         if not (any(view) or message.recipient.startswith("#")):
             missing = (message.recipient,)  # A walk-in that the node has not heard of.
         count = len(view.confirmed)
@@ -411,19 +438,6 @@ class NodeApi:
             subscriber.notify_write(write)
 
 
-def _resolve_numbered_name(noun: str, name: str, known_names: Sequence[str]) -> str:
-    """An error suggests no name with another number, such as crew02-1 for "crew 1"."""
-    if name in known_names:
-        return name
-    numbers = _list_numbers(name)
-    candidates = [each for each in known_names if _list_numbers(each)[: len(numbers)] == numbers]
-    return resolve_name(noun, name, candidates)
-
-
 def _get_name_parts(name: str) -> tuple[str, list[int]]:
     """Return the letters and the numbers, which "crew 1" shares with "#crew-01"."""
-    return "".join(filter(str.isalpha, name.casefold())), _list_numbers(name)
-
-
-def _list_numbers(name: str) -> list[int]:
-    return list(map(int, re.findall(r"\d+", name)))
+    return "".join(filter(str.isalpha, name.casefold())), list_numbers(name)

@@ -12,13 +12,15 @@ from cellmesh.live.mesh_directory import TimeCheckpoint
 from cellmesh.live.messages import ScriptedWrite, WorkloadWrite, WriteId
 from cellmesh.live.pending_items import PendingItem, PendingItems
 from cellmesh.live.router import Router
-from cellmesh.node.writes import MessageSend, StatusWrite
+from cellmesh.node.writes import MessageSend, RosterWrite, StatusWrite
 from cellmesh.scenario.model import Action, Event, Scenario, to_microseconds
+from cellmesh.simulation.administrator import Administrator
 from cellmesh.simulation.workload import ScheduledWrite, Workload, WorkloadItem
 
 CHECKPOINT_INTERVAL_S = 2  # Real time.
 
 _DISK_ACTIONS = (Action.WIPE, Action.SNAPSHOT, Action.RESTORE)
+_SCRIPTED_WRITES = (MessageSend, StatusWrite, RosterWrite)
 
 _logger = logging.getLogger(__name__)
 
@@ -34,9 +36,11 @@ class ScenarioPlayer:
         directory: DataDirectory,
         start_us: int,
         local_nodes: Sequence[int] = (),
+        administrator: Administrator | None = None,
     ) -> None:
         self._scenario = scenario
-        self._workload = Workload(scenario, is_endless=True, start_us=start_us)
+        self._administrator = administrator
+        self._start_workload(start_us)
         self._router = router
         self._local_nodes = local_nodes
         self._clock = clock
@@ -58,11 +62,23 @@ class ScenarioPlayer:
         router.handle_attachment = self._repeat_writes
         router.handle_write_confirmation = self.pending_items.remove_item
 
+    def add_nodes(self, scenario: Scenario) -> None:
+        """Take `scenario` with further nodes, whose writes start after the next played time."""
+        self._scenario = scenario
+
+    def _start_workload(self, start_us: int) -> None:
+        self._workload = Workload(self._scenario, is_endless=True, start_us=start_us)
+        self._played_scenario = self._scenario
+        if self._administrator:
+            self._workload.administrator = self._administrator
+
     async def play_scenario(self) -> None:
         """Run until cancelled. What the checkpoint has passed is still played then."""
         clock = self._clock
-        next_checkpoint_us = 0
+        next_checkpoint_us, time_us = 0, self._played_until_us - 1
         while True:
+            if self._played_scenario is not self._scenario:
+                self._start_workload(time_us + 1)
             time_us = self._workload.next_time_us
             await asyncio.sleep(clock.to_real_duration_s(time_us - clock.read_us()))
             is_scripted = time_us in self._scripted_times_us  # These are never played twice.
@@ -144,7 +160,7 @@ class ScenarioPlayer:
                 for node in item.nodes:
                     if not self._router.sessions[node]:
                         self._log_skipped_item(item.action, node, item.time_us)
-        elif not isinstance(item.write, MessageSend | StatusWrite):
+        elif not isinstance(item.write, _SCRIPTED_WRITES):
             self._router.send_to_node(WorkloadWrite(item.node, time_us, item.write))
         elif self._router.sessions[item.node]:
             self._router.send_scripted_write(ScriptedWrite(item.node, item.write, write_id=item_id))
@@ -183,7 +199,10 @@ class ScenarioPlayer:
 
     def _write_boot_position(self, node: int) -> None:
         time_us = self._clock.read_us()
-        for item in self._workload.expand_event(time_us, Event(0, Action.START, (node,))):
+        workload = self._workload
+        if node >= len(self._played_scenario.nodes):
+            workload = Workload(self._scenario, start_us=time_us)
+        for item in workload.expand_event(time_us, Event(0, Action.START, (node,))):
             if isinstance(item, ScheduledWrite):
                 self._router.send_scripted_write(ScriptedWrite(node, item.write, is_of_boot=True))
 
@@ -194,7 +213,7 @@ def _iterate_pending_items(items: dict[WriteId, WorkloadItem]) -> Iterator[Pendi
         if not isinstance(item, ScheduledWrite):
             if item.action in _DISK_ACTIONS:
                 yield PendingItem(item_id, item.action.value, item.nodes)
-        elif isinstance(item.write, MessageSend | StatusWrite):
+        elif isinstance(item.write, _SCRIPTED_WRITES):
             yield PendingItem(item_id, "write", (item.node,), item.write)
 
 

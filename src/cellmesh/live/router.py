@@ -57,6 +57,14 @@ class Router:
         self._channel_link: Link | None = None
         self._command_ids = itertools.count()
 
+    def add_node(self) -> None:
+        """Its agent boots it. The next channel process is the first to know it."""
+        self.targets.enabled_nodes.add(len(self.pids))
+        self.sessions.append(None)
+        self.pids.append(None)
+        self.conditions.groups.append(MAIN_GROUP)
+        self._channel_link = None
+
     def attach_channel(self, link: Link) -> None:
         self._channel_link = link
         link.send_message(self.conditions)

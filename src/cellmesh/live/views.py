@@ -80,6 +80,8 @@ def convert_owner(owner: OwnerView, uptime_us: int = 0) -> NodeView:
         is_last_write_missing=owner.is_last_write_missing,
         is_reader_isolated=owner.is_reader_isolated,
         emergency=_convert_cell(owner.cells.get(CellKind.EMERGENCY)),
+        roster_name=owner.roster_name,
+        is_revoked=owner.is_revoked,
     )
 
 
@@ -95,6 +97,7 @@ def create_final_view(view: NodeView, copies: Iterable[CellCopy]) -> NodeView:
         unverified_cells=None,
         last_known=None,
         has_shut_down=False,
+        is_revoked=False,
         is_last_write_missing=False,
         **_convert_copies(copies),
     )

@@ -21,6 +21,7 @@ from cellmesh.node.writes import (
     EmergencyWrite,
     MessageSend,
     PositionWrite,
+    RosterWrite,
     StatusWrite,
     TelemetryWrite,
     Write,
@@ -28,6 +29,7 @@ from cellmesh.node.writes import (
 from cellmesh.protocol.effects import Effects, ShutdownCompleted, Transmission
 from cellmesh.protocol.interface import AlertingNode, BootContext, MeshNode, NodeFactory
 from cellmesh.protocol.provisioning import Provisioning
+from cellmesh.protocol.roster_interface import RosterChange, RosterEntry, RosterNode
 from cellmesh.protocol.values import (
     CellCopy,
     CellKind,
@@ -63,7 +65,7 @@ class ContractViolationError(Exception):
     """A protocol implementation broke the `MeshNode` contract."""
 
 
-WriteResult = CellCopy | MessageId | WriteRefusedError | NodeUnavailableError
+WriteResult = CellCopy | MessageId | RosterEntry | WriteRefusedError | NodeUnavailableError
 WriteCallback = Callable[[WriteResult], None]
 
 
@@ -238,6 +240,8 @@ class NodeHost:
         elif isinstance(write, StatusWrite):
             self.recorder.record_skipped_cell_write(time_us, CellKind.STATUS)
         state = "shutting down" if self.is_shutting_down else self.state.name.lower()
+        if isinstance(write, RosterWrite):
+            self.recorder.record_refused_roster_write(time_us, write.change.address, state)
         callback(NodeUnavailableError(f"node {self.provisioning.member.name!r} is {state}"))
 
     def step(self, time_us: int) -> None:
@@ -322,6 +326,9 @@ class NodeHost:
                 self.recorder.record_send(time_us, message_id, write.recipient, write.text)
                 self.recorder.record_flags(time_us, write.is_urgent, write.needs_confirmation)
                 self._report_write = lambda _: self._write_callbacks.popleft()(message_id)
+            elif isinstance(write, RosterWrite):
+                entry = self._change_roster(node, time_us, write.change)
+                self._report_write = lambda _: self._write_callbacks.popleft()(entry)
             else:
                 self._report_write = partial(
                     self._report_cell_write, *_write_cell(node, now_us, write)
@@ -330,11 +337,22 @@ class NodeHost:
             if isinstance(write, MessageSend):
                 self.recorder.record_refused_send(time_us, write.recipient, write.text)
                 self.recorder.record_flags(time_us, write.is_urgent, write.needs_confirmation)
+            elif isinstance(write, RosterWrite):
+                self.recorder.record_refused_roster_write(time_us, write.change.address, str(error))
             else:
                 self.recorder.record_refused_cell_write(time_us, _CELL_KINDS[type(write)])
             self._write_callbacks.popleft()(error)
         self._start_effects(time_us, node.take_effects() or Effects())
         self._update_due_time(time_us)
+
+    def _change_roster(self, node: MeshNode, time_us: int, change: RosterChange) -> RosterEntry:
+        if not isinstance(node, RosterNode):
+            raise WriteRefusedError("this protocol has no roster changes")
+        entry = node.change_roster(self.clock.to_monotonic_us(time_us), change)
+        self.recorder.record_roster_write(
+            time_us, change.address, bool(change.revoked), change.channels
+        )
+        return entry
 
     def _report_cell_write(self, copy: CellCopy, value: int | str, time_us: int) -> None:
         self.recorder.record_cell_write(time_us, value, copy)

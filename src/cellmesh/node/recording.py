@@ -16,6 +16,7 @@ from cellmesh.protocol.effects import (
     MessageExpired,
     OwnerGone,
     ReceiptReceived,
+    RosterChanged,
     SessionStarted,
     ShutdownCompleted,
 )
@@ -52,6 +53,8 @@ def record_event(recorder: NodeRecorder, time_us: int, event: Event) -> None:
             recorder.record_history_reset(time_us, event.sender, event.session_id)
         case MessageExpired():
             recorder.record_expiry(time_us, event.message_id)
+        case RosterChanged():
+            recorder.record_roster_change(time_us, event.address, event.stamp, event.channels)
         case ShutdownCompleted():
             pass  # The host records the stop.
         case _:

@@ -2,6 +2,8 @@
 
 import msgspec
 
+from cellmesh.protocol.roster_interface import RosterChange
+
 
 class _Write(msgspec.Struct, frozen=True, array_like=True, tag=True):
     pass
@@ -36,5 +38,9 @@ class MessageSend(_Write, frozen=True):
     needs_confirmation: bool = False
 
 
+class RosterWrite(_Write, frozen=True):
+    change: RosterChange
+
+
 CellWrite = PositionWrite | TelemetryWrite | StatusWrite | DisplayNameWrite | EmergencyWrite
-Write = CellWrite | MessageSend
+Write = CellWrite | MessageSend | RosterWrite

@@ -155,6 +155,15 @@ class GoneWithdrawn:
 
 
 @dataclass(frozen=True, slots=True)
+class RosterChanged:
+    """A signed change of that address is in force here. Each stored one is emitted at boot too."""
+
+    address: int
+    stamp: int
+    channels: tuple[str, ...] | None  # None for a revocation.
+
+
+@dataclass(frozen=True, slots=True)
 class ShutdownCompleted:
     """The host may now stop the node."""
 
@@ -172,6 +181,7 @@ Event = (
     | MessageExpired
     | OwnerGone
     | GoneWithdrawn
+    | RosterChanged
     | ShutdownCompleted
 )
 

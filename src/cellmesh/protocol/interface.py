@@ -43,6 +43,8 @@ class OwnerView:
     # Its shutdown notice names a status or display name that this node does not have yet.
     is_last_write_missing: bool = False
     is_reader_isolated: bool = False  # This node hears nobody, so its gone report says little.
+    roster_name: str | None = None  # The administrator's. `member` keeps the provisioned name.
+    is_revoked: bool = False
 
 
 class ConfirmationView(NamedTuple):

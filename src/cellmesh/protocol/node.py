@@ -6,6 +6,7 @@ from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import IDENTITY, STATUS, TELEMETRY
 from cellmesh.protocol.effects import Effects, ShutdownCompleted
 from cellmesh.protocol.interface import BootContext, ConfirmationView, OwnerView, WriteState
+from cellmesh.protocol.roster_interface import RosterChange, RosterEntry, RosterView
 from cellmesh.protocol.sync.engine import Gossip
 from cellmesh.protocol.values import (
     MAX_DISPLAY_NAME_SIZE_BYTES,
@@ -71,7 +72,8 @@ class CellNode:
         except MalformedFrameError:
             is_accepted = False
         self.rejected_frame_count += not is_accepted
-        if not is_accepted and self._clock.offset_us == offset_us:  # A new clock moves all slots.
+        # A new clock moves all slots. A refused frame can announce a record.
+        if not (is_accepted or self._clock.offset_us != offset_us or self._context.needs_sync()):
             return False
         reaction_us = arrival_us + self.reaction_delay_us
         earliest_us = min(self.next_deadline_us, reaction_us)
@@ -117,6 +119,15 @@ class CellNode:
         self.next_deadline_us = self._plan_timer(now_us + 1)
         return message_id
 
+    def change_roster(self, now_us: int, change: RosterChange) -> RosterEntry:
+        self._begin_write(now_us)
+        entry = self._state.change_roster(change, now_us)
+        self.next_deadline_us = self._plan_timer(now_us + 1)
+        return entry
+
+    def view_roster(self, now_us: int) -> RosterView:
+        return self._state.roster.view_entries(now_us)
+
     def begin_shutdown(self, now_us: int) -> None:
         self._now_us = now_us
         if not self._state.is_ended:
@@ -148,6 +159,8 @@ class CellNode:
     def _begin_write(self, now_us: int) -> None:
         if self._state.is_ended:
             raise WriteRefusedError("the node is shutting down")
+        if self._state.is_revoked:
+            raise WriteRefusedError("this radio is revoked")
         self._now_us = now_us
 
     def _get_shutdown_us(self) -> int:

@@ -8,6 +8,9 @@ from enum import StrEnum
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
+from cellmesh.protocol.key_tree import derive_node_labels
+from cellmesh.protocol.signatures import derive_administrator_key, derive_public_key
+
 ADDRESS_BITS = 10
 MAX_NODE_COUNT = 1 << ADDRESS_BITS
 KEY_SIZE_BYTES = 32
@@ -60,6 +63,7 @@ class Network:
     reference_longitude: float
     position_tolerance_m: float
     roster: Mapping[int, Member]  # By address. Walk-in radios are absent.
+    administrator_public_key: bytes = b""  # Stored provisionings lack it, and derive it.
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,6 +72,7 @@ class Provisioning:
     member: Member
     private_key: bytes
     max_tx_power_dbm: int
+    key_tree_labels: bytes = b""
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,6 +84,11 @@ class Enrolment:
     channels: tuple[str, ...]
     on_roster: bool
     max_tx_power_dbm: int
+
+
+def create_member(address: int, enrolment: Enrolment, private_key: bytes) -> Member:
+    public_key = X25519PrivateKey.from_private_bytes(private_key).public_key().public_bytes_raw()
+    return Member(address, enrolment.name, enrolment.kind, enrolment.channels, public_key)
 
 
 def provision_network(
@@ -93,27 +103,30 @@ def provision_network(
     if len(enrolments) > MAX_NODE_COUNT:
         raise ValueError(f"node_count={len(enrolments)} exceeds max_node_count={MAX_NODE_COUNT}")
     private_keys = [rng.randbytes(KEY_SIZE_BYTES) for _ in enrolments]
+    network_key = rng.randbytes(KEY_SIZE_BYTES)
+    administrator_key = derive_administrator_key(network_key, private_keys)
     members = [
-        Member(
-            address,
-            enrolment.name,
-            enrolment.kind,
-            enrolment.channels,
-            X25519PrivateKey.from_private_bytes(private_key).public_key().public_bytes_raw(),
-        )
+        create_member(address, enrolment, private_key)
         for address, (enrolment, private_key) in enumerate(
             zip(enrolments, private_keys, strict=True)
         )
     ]
     network = Network(
-        rng.randbytes(KEY_SIZE_BYTES),
+        network_key,
         radio,
         reference_latitude,
         reference_longitude,
         position_tolerance_m,
         {member.address: member for member in members if enrolments[member.address].on_roster},
+        derive_public_key(administrator_key),
     )
     return [
-        Provisioning(network, member, private_key, enrolment.max_tx_power_dbm)
+        Provisioning(
+            network,
+            member,
+            private_key,
+            enrolment.max_tx_power_dbm,
+            derive_node_labels(administrator_key, member.address),
+        )
         for member, private_key, enrolment in zip(members, private_keys, enrolments, strict=True)
     ]

@@ -5,7 +5,14 @@ from collections.abc import Iterable, Sequence
 from dataclasses import replace
 
 from cellmesh.errors import InputError
-from cellmesh.scenario.model import Action, Link, Node, Scenario
+from cellmesh.scenario.model import (
+    ROSTER_ACTIONS,
+    Action,
+    Link,
+    Node,
+    Scenario,
+    list_assigned_channels,
+)
 from cellmesh.scenario.names import NodeLookup
 
 
@@ -33,10 +40,12 @@ def remove_nodes(scenario: Scenario, names: Iterable[str]) -> Scenario:
     new_indexes = {index: new_index for new_index, index in enumerate(kept_indexes)}
     nodes = tuple(scenario.nodes[index] for index in kept_indexes)
     recipients, previous_recipients = count_addresses(nodes), count_addresses(scenario.nodes)
+    assigned_channels = list_assigned_channels(scenario.events)
     messages = tuple(
         replace(message, sender=new_indexes[message.sender])
         for message in scenario.messages
-        if message.sender in new_indexes and message.recipient in recipients
+        if message.sender in new_indexes
+        and (message.recipient in recipients or message.recipient in assigned_channels)
     )
     unaddressed_count = sum(
         message.recipient in nodes[message.sender].channels
@@ -46,6 +55,8 @@ def remove_nodes(scenario: Scenario, names: Iterable[str]) -> Scenario:
     events = []
     for event in scenario.events:
         event_nodes = tuple(new_indexes[index] for index in event.nodes if index in new_indexes)
+        if event.action in ROSTER_ACTIONS and len(event_nodes) < len(event.nodes):
+            continue
         if event_nodes or not event.nodes:  # A `heal` with an emptied list would heal everything.
             events.append(replace(event, nodes=event_nodes))
     links = tuple(

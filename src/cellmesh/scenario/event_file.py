@@ -4,12 +4,14 @@ import csv
 from dataclasses import replace
 from pathlib import Path
 
+from cellmesh.errors import InputError
 from cellmesh.scenario import limits
 from cellmesh.scenario.formats.selection import read_table
 from cellmesh.scenario.header import Schema
 from cellmesh.scenario.lifecycle import InvalidTransitionError, NodeLifecycle, NodeState
-from cellmesh.scenario.model import Action, Event
+from cellmesh.scenario.model import ROSTER_ACTIONS, Action, Event
 from cellmesh.scenario.names import NodeLookup, normalize_name
+from cellmesh.scenario.roster_values import parse_roster_channels, parse_roster_name
 from cellmesh.scenario.source import quote_value
 from cellmesh.scenario.spaced_rows import refuse_spaced_rows
 from cellmesh.scenario.table import Row
@@ -53,9 +55,21 @@ def parse_value(row: Row, action: Action) -> float | str | None:
     if action is Action.STATUS:
         row.validate_size("value", text, limits.MAX_STATUS_SIZE_BYTES)
         return text
+    try:
+        if action is Action.ROSTER_NAME:
+            return parse_roster_name(text)
+        if action is Action.ROSTER_CHANNELS:
+            return " ".join(parse_roster_channels([text]))
+    except InputError as error:
+        raise row.create_error(str(error)) from error
     if text:
         raise row.create_error(f"{action} takes no value, but value={quote_value(text)}")
     return None
+
+
+def _count_names(row: Row, lookup: NodeLookup) -> int:
+    text = normalize_name(row.get_text("nodes"))
+    return len(next(csv.reader([text], delimiter=" "))) if lookup.find_index(text) is None else 1
 
 
 def parse_event(row: Row, lookup: NodeLookup) -> Event | None:
@@ -73,6 +87,12 @@ def parse_event(row: Row, lookup: NodeLookup) -> Event | None:
         )
     if not has_names and action not in NETWORK_ACTIONS and action is not Action.HEAL:
         errors.add_error(row.location, f"{action} needs at least one name in nodes")
+    if has_names and action in ROSTER_ACTIONS and _count_names(row, lookup) != 2:
+        errors.add_error(
+            row.location,
+            f"{action} needs two names in nodes: the administrator's radio, then the changed one",
+        )
+    nodes = nodes[:1] + nodes[-1:] if action in ROSTER_ACTIONS else nodes
     return Event(time_s, action, nodes, errors.try_call(None, parse_value, row, action))
 
 
@@ -84,7 +104,7 @@ def read_events(path: Path, lookup: NodeLookup, is_stored: bool = False) -> tupl
     entries.sort(key=lambda entry: entry[1].time_s)
     lifecycles: dict[int, NodeLifecycle] = {}
     for row, event in entries:
-        for index in event.nodes:
+        for index in () if event.action in ROSTER_ACTIONS else event.nodes:
             if index not in lifecycles:
                 is_stopped = event.action is Action.START
                 lifecycles[index] = NodeLifecycle(

@@ -92,8 +92,8 @@ def read_files(
         lookup = NodeLookup(read_nodes(paths["nodes"], is_stored))
         readers: dict[str, Callable[[Path, NodeLookup], Any]] = {
             "links": partial(read_links, radio=scenario.settings.radio),
-            "messages": partial(read_messages, is_stored=is_stored),
             "events": partial(read_events, is_stored=is_stored),
+            "messages": lambda path, nodes: read_messages(path, nodes, is_stored, scenario.events),
         }
         with errors.capture_error():
             nodes = read_tracks(files.track_paths, lookup, duration_s, is_stored)

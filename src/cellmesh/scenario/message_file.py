@@ -1,12 +1,13 @@
 """Parsing of `messages.csv`."""
 
+from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
 
 from cellmesh.scenario import limits
 from cellmesh.scenario.formats.selection import read_table
 from cellmesh.scenario.header import Schema, normalize_keyword
-from cellmesh.scenario.model import Message, MessageFlag
+from cellmesh.scenario.model import Event, Message, MessageFlag, list_assigned_channels
 from cellmesh.scenario.names import NodeLookup, normalize_name
 from cellmesh.scenario.source import format_suggestion, quote_value
 from cellmesh.scenario.spaced_rows import refuse_spaced_rows
@@ -49,8 +50,11 @@ def parse_flags(row: Row) -> tuple[MessageFlag, ...]:
     return tuple(flag for flag in MessageFlag if flag in words)
 
 
-def read_messages(path: Path, lookup: NodeLookup, is_stored: bool = False) -> tuple[Message, ...]:
+def read_messages(
+    path: Path, lookup: NodeLookup, is_stored: bool = False, events: Sequence[Event] = ()
+) -> tuple[Message, ...]:
     channels = {channel for node in lookup.nodes for channel in node.channels}
+    channels.update(list_assigned_channels(events))
     messages = []
     table = read_table(path, replace(MESSAGE_SCHEMA, is_stored=is_stored))
     refuse_spaced_rows(table, lookup)

@@ -63,6 +63,14 @@ class Action(StrEnum):
     STATUS = "status"
     QUIET = "quiet"
     ACTIVE = "active"
+    ROSTER_ADD = "roster_add"
+    ROSTER_NAME = "roster_name"
+    ROSTER_CHANNELS = "roster_channels"
+    ROSTER_REVOKE = "roster_revoke"
+
+
+# The first of such an event's nodes takes the change from the administrator. The last is changed.
+ROSTER_ACTIONS = frozenset(action for action in Action if action.startswith("roster_"))
 
 
 @dataclass(frozen=True, slots=True)
@@ -208,7 +216,12 @@ class Event:
     time_s: float
     action: Action
     nodes: tuple[int, ...] = ()
-    value: float | str | None = None  # A float for `clock_step` and `loss`, text for `status`.
+    value: float | str | None = None  # A float for `clock_step` and `loss`, otherwise text.
+
+
+def list_assigned_channels(events: Sequence[Event]) -> list[str]:
+    texts = (str(event.value) for event in events if event.action is Action.ROSTER_CHANNELS)
+    return " ".join(texts).split()
 
 
 @dataclass(frozen=True)
@@ -244,7 +257,7 @@ class Scenario:
         """The nodes whose first event is `start`. All others boot in the first 60 s."""
         first_actions: dict[int, Action] = {}
         for event in self.events:
-            for index in event.nodes:
+            for index in () if event.action in ROSTER_ACTIONS else event.nodes:
                 first_actions.setdefault(index, event.action)
         return frozenset(index for index, action in first_actions.items() if action is Action.START)
 

@@ -23,6 +23,7 @@ from cellmesh.scenario.model import (
     compute_centre,
 )
 from cellmesh.scenario.names import get_lookup_key, normalize_name, validate_name
+from cellmesh.scenario.roster_values import is_channel_name
 from cellmesh.scenario.source import (
     LocatedError,
     Location,
@@ -95,7 +96,7 @@ def parse_channels(row: Row, kind: NodeKind) -> tuple[str, ...]:
         )
     for channel in channels:
         validate_name(row, "channel", channel, limits.MAX_CHANNEL_NAME_SIZE_BYTES)
-        if not channel.startswith("#") or channel == "#" or "#" in channel[1:]:
+        if not is_channel_name(channel):
             raise row.create_error(
                 f"channel={quote_value(channel)} is not '#' followed by a name; "
                 "expected a space-separated list such as '#all #crew-07'"

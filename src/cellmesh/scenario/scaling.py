@@ -15,7 +15,7 @@ from cellmesh.scenario.elevation_grid import confine_nodes
 from cellmesh.scenario.generation.plane import project_coordinates, unproject_points
 from cellmesh.scenario.generation.traffic import draw_time_s, list_radio_indexes
 from cellmesh.scenario.generator import create_rng, validate_range
-from cellmesh.scenario.model import Link, Message, Node, Scenario, Waypoint
+from cellmesh.scenario.model import ROSTER_ACTIONS, Link, Message, Node, Scenario, Waypoint
 from cellmesh.scenario.names import append_suffix, get_lookup_key
 
 FACTOR_RANGE = (0.01, 1000)
@@ -151,7 +151,11 @@ def copy_nodes(rng: random.Random, scenario: Scenario, counts: Sequence[int]) ->
         for number, sender in enumerate(new_indexes[message.sender])
     ]
     events = tuple(
-        replace(event, nodes=tuple(index for each in event.nodes for index in new_indexes[each]))
+        replace(event, nodes=tuple(new_indexes[each][0] for each in event.nodes))
+        if event.action in ROSTER_ACTIONS
+        else replace(
+            event, nodes=tuple(index for each in event.nodes for index in new_indexes[each])
+        )
         for event in scenario.events
     )
     links = sorted(

@@ -218,7 +218,7 @@ class Simulation:
         yield self.get_host(node)
         self._scheduler.synchronize([self.get_index(node)])
 
-    def _complete_write(self, node: NodeKey, write: Write) -> CellCopy | MessageId:
+    def _complete_write(self, node: NodeKey, write: Write) -> WriteResult:
         results: list[WriteResult] = []
         with self._access_host(node) as host:
             host.write(self.now_us, write, results.append)

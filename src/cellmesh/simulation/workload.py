@@ -6,6 +6,7 @@ Random streams are keyed by node name, so removing a node leaves the others' wor
 import heapq
 import itertools
 from collections.abc import Iterator
+from functools import cached_property
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -17,6 +18,7 @@ from cellmesh.node.writes import MessageSend, PositionWrite, StatusWrite, Teleme
 from cellmesh.protocol.values import MAX_TEMPERATURE_C, MIN_TEMPERATURE_C
 from cellmesh.scenario.model import (
     BOOT_WINDOW_S,
+    ROSTER_ACTIONS,
     Action,
     Event,
     MessageFlag,
@@ -24,7 +26,8 @@ from cellmesh.scenario.model import (
     Scenario,
     to_microseconds,
 )
-from cellmesh.simulation.provisioning import create_rng
+from cellmesh.simulation.administrator import Administrator
+from cellmesh.simulation.provisioning import create_rng, provision_scenario
 
 BATTERY_POINT_DURATION_US = 360_000_000
 TEMPERATURE_CHANGE_PROBABILITY = 0.3
@@ -111,6 +114,12 @@ class Workload:
             (entry for entry in self._schedule if entry.time_us >= self._start_us), None
         )
 
+    @cached_property
+    def administrator(self) -> Administrator:
+        """That of a run in virtual time. A live mesh, whose keys differ, sets its own."""
+        rng = create_rng(self._scenario.settings.seed, "keys")
+        return Administrator.from_provisionings(provision_scenario(self._scenario, rng))
+
     @property
     def next_time_us(self) -> int:
         """The time of what `pop_items` returns next, or `NEVER_US` at the end."""
@@ -136,6 +145,8 @@ class Workload:
 
     def expand_event(self, time_us: int, event: Event) -> list[WorkloadItem]:
         """Return the items for `event` at `time_us`, and apply `quiet` and `active`."""
+        if event.action in ROSTER_ACTIONS:
+            return [ScheduledWrite(time_us, event.nodes[0], self.administrator.create_write(event))]
         if isinstance(event.value, str):
             return [ScheduledWrite(time_us, node, StatusWrite(event.value)) for node in event.nodes]
         items: list[WorkloadItem] = [
@@ -156,7 +167,7 @@ class Workload:
         scenario = self._scenario
         window_ends_s = [float(BOOT_WINDOW_S)] * len(scenario.nodes)
         for event in scenario.events:
-            if event.action not in (Action.STATUS, Action.PARTITION, Action.HEAL):
+            if event.action not in (Action.STATUS, Action.PARTITION, Action.HEAL, *ROSTER_ACTIONS):
                 for index in event.nodes:
                     window_ends_s[index] = min(window_ends_s[index], event.time_s)
         boots = []

@@ -12,7 +12,7 @@ from cellmesh.scenario import limits
 from cellmesh.scenario.generator import GeneratorSettings, Shape, generate_scenario
 from cellmesh.scenario.model import Node, NodeKind, Scenario
 from cellmesh.simulation.provisioning import create_rng
-from cellmesh.soak import fire_day, frame_faults, network_faults, node_faults
+from cellmesh.soak import fire_day, frame_faults, network_faults, node_faults, roster_changes
 from cellmesh.soak.context import ScriptFactory, draw_log_uniform
 
 PROTOCOL = "cells"
@@ -52,7 +52,14 @@ FAULT_SCRIPTS: dict[str, ScriptFactory] = {
 DIRECTED_SCRIPTS: dict[str, ScriptFactory] = {
     script.__name__: script for script in (network_faults.bring_old_session,)
 }
-ALL_SCRIPTS = FAULT_SCRIPTS | DIRECTED_SCRIPTS | {"write_emergencies": fire_day.write_emergencies}
+ALL_SCRIPTS = (
+    FAULT_SCRIPTS
+    | DIRECTED_SCRIPTS
+    | {
+        "write_emergencies": fire_day.write_emergencies,
+        "change_roster": roster_changes.change_roster,
+    }
+)
 DIRECTED_FAULT_PROBABILITY = 0.1
 
 
@@ -167,6 +174,11 @@ def add_fire_day(case: SoakCase) -> SoakCase:
     scenario = fire_day.flag_messages(create_rng(case.seed, "soak", "fire-day"), case.scenario)
     fault = Fault(len(case.faults) + 1, fire_day.write_emergencies.__name__, 0)
     return replace(case, scenario=scenario, faults=(*case.faults, fault))
+
+
+def add_roster_changes(case: SoakCase) -> SoakCase:
+    fault = Fault(len(case.faults) + 1, roster_changes.change_roster.__name__, 0)
+    return replace(case, faults=(*case.faults, fault))
 
 
 def create_case(seed: int) -> SoakCase:

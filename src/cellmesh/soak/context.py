@@ -70,8 +70,14 @@ class FaultContext:
 
     def write_cell(self, node: int, write: CellWrite) -> None:
         self.log_step(repr(write), [node])
-        with contextlib.suppress(NodeUnavailableError):
+        try:
             self.simulation.write_cell(node, write)
+        except NodeUnavailableError:
+            pass
+        except WriteRefusedError:
+            view = self.simulation.get_owner(node, node)
+            if not (view and view.is_revoked):
+                raise
 
     def send_message(self, node: int, recipient: str, text: str) -> MessageId | None:
         """Return None if the node is unavailable or its ring is full."""

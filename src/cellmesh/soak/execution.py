@@ -17,6 +17,7 @@ from cellmesh.soak.convergence import check_convergence
 from cellmesh.soak.findings import Finding
 from cellmesh.soak.fire_day import check_confirmations
 from cellmesh.soak.injection_check import InjectionResult, check_injected_frames
+from cellmesh.soak.roster_changes import change_roster, check_roster_convergence
 
 LATE_PARTITION_DELAY_S = 100  # From the end of the faults.
 TRACE_FILE_NAME = "faults.log"
@@ -89,6 +90,8 @@ def run_case(
         findings += check_convergence(result, radio, output_directory)
         if any(message.flags for message in case.scenario.messages):
             findings += check_confirmations(Run(History(output_directory)))
+        if any(fault.name == change_roster.__name__ for fault in case.faults):
+            findings += check_roster_convergence(Run(History(output_directory)))
     except Exception as error:
         findings.append(describe_exception(error))
         (output_directory / ERROR_FILE_NAME).write_text(traceback.format_exc(), encoding="utf-8")

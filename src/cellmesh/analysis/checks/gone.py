@@ -142,7 +142,8 @@ class GoneChecker:
         )
         for index in np.flatnonzero((connected_us >= 0) | (accepted_us >= 0)).tolist():
             owner, time_us = int(owners[index]), int(times_us[index])
-            if self._is_after_shutdown(view, owner, time_us):
+            is_revoked = self._run.roster.revoked_us.get(owner, NEVER_US) <= time_us
+            if is_revoked or self._is_after_shutdown(view, owner, time_us):
                 continue
             if accepted_us[index] >= 0:
                 detail = f"the reader accepted a frame from it at {format_time(accepted_us[index])}"

@@ -56,7 +56,7 @@ def _check_reports(run: Run, log: ViolationLog) -> None:
         if message is None or event.time_us < message.sent_us:
             detail = f"{event.type} names session_id={event.session_id} number={event.number}"
             log.add(event.time_us, ViolationKind.MESSAGE_NOT_SENT, event.node, event.owner, detail)
-        elif kind := _find_report_violation(event, message):
+        elif kind := _find_report_violation(run, event, message):
             log.add(event.time_us, kind, event.node, message.sender, message.describe())
         elif event.age_us != NULL and _is_age_understated(run, event, message):
             detail = f"{message.describe()} is delivered with an age of {format_time(event.age_us)}"
@@ -70,11 +70,14 @@ def _is_age_understated(run: Run, delivery: Event, message: Message) -> bool:
     )
 
 
-def _find_report_violation(event: Event, message: Message) -> ViolationKind | None:
+def _find_report_violation(run: Run, event: Event, message: Message) -> ViolationKind | None:
     if event.type is EventType.MESSAGE_DELIVERED:
         if (event.recipient, event.text) != (message.recipient, message.text):
             return ViolationKind.MESSAGE_NOT_SENT
-        if not message.is_addressed_to(event.node):
+        node, time_us = event.node, event.time_us
+        memberships = run.roster.list_memberships(node, message.recipient, time_us, time_us)
+        is_reader = any(memberships) if memberships else message.is_addressed_to(node)
+        if not is_reader or node == message.sender:
             return ViolationKind.MESSAGE_MISDELIVERED
     elif event.type is EventType.RECEIPT_RECEIVED and any(
         message.delivered_us.get(reader, NEVER_US) > event.time_us
@@ -107,6 +110,7 @@ def _check_late_delivery(
     is_noticed = noticed_us < NEVER_US
     if event.is_late and (
         not later_messages
+        or run.ledger.was_off_channel(message, event.node, event.time_us)  # It was not due then.
         or (is_noticed and _find_available_holder(run, message, event.node, noticed_us) is None)
     ):
         return

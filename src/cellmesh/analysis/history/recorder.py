@@ -16,11 +16,14 @@ import msgspec
 
 from cellmesh.analysis.history.schema import (
     CHANNEL_PART_NAME,
+    CHANNELS_KEY,
     CHUNK_HEADER_STRUCT,
     COPY_STRUCT,
+    ENTRY_KEY,
     HISTORY_DIRECTORY_NAME,
     PARTS_DIRECTORY_NAME,
     PURPOSES,
+    REVOCATION_KEY,
     TEXT_MARKER,
     Copy,
     EventType,
@@ -195,6 +198,23 @@ class NodeRecorder:
     def record_skipped_send(self, time_us: int, recipient: str, text: str) -> None:
         """Record a scenario's message for a sender that is down or paused."""
         self._record_event(EventType.MESSAGE_SKIPPED, time_us, recipient, text)
+
+    def record_roster_write(
+        self, time_us: int, address: int, is_revocation: bool, channels: Sequence[str] | None
+    ) -> None:
+        """Record an administrator's change at the time of the call, before its sync."""
+        key = REVOCATION_KEY if is_revocation else ENTRY_KEY if channels is None else CHANNELS_KEY
+        self._record_event(EventType.ROSTER_SIGNED, time_us, address, key, " ".join(channels or ()))
+
+    def record_refused_roster_write(self, time_us: int, address: int, cause: str) -> None:
+        self._record_event(EventType.ROSTER_REFUSED, time_us, address, cause)
+
+    def record_roster_change(
+        self, time_us: int, address: int, stamp: int, channels: Sequence[str] | None
+    ) -> None:
+        """Record a change that is in force at this node. A revocation has no `channels`."""
+        key, text = REVOCATION_KEY if channels is None else CHANNELS_KEY, " ".join(channels or ())
+        self._record_event(EventType.ROSTER_CHANGED, time_us, address, key, text, stamp)
 
     def record_message_acknowledgement(self, time_us: int, message: MessageKey) -> None:
         self._record_event(EventType.MESSAGE_ACKNOWLEDGED, time_us, *message)

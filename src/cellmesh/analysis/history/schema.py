@@ -27,6 +27,9 @@ PURPOSES = (
 CELL_KIND_NAMES = ("identity", "position", "telemetry", "status", "emergency")
 IDENTITY, POSITION, TELEMETRY, STATUS, EMERGENCY = range(len(CELL_KIND_NAMES))
 
+# The `key` of a roster event: a revocation, an entry with its channels, or another change.
+REVOCATION_KEY, CHANNELS_KEY, ENTRY_KEY = "revocation", "channels", "entry"
+
 Copy = tuple[int, int, int, int, int, int | str]
 """(owner, kind, epoch, session_id, sequence, value)"""
 
@@ -75,6 +78,9 @@ class EventType(StrEnum):
     URGENCY_REQUESTED = "urgency_requested"  # For the node's last sent or refused message.
     CONFIRMATION_REQUESTED = "confirmation_requested"  # The same.
     MESSAGE_CONFIRMED = "message_confirmed"
+    ROSTER_SIGNED = "roster_signed"
+    ROSTER_REFUSED = "roster_refused"
+    ROSTER_CHANGED = "roster_changed"
 
 
 # The columns of events.parquet that each event type fills, in the order of the recorded tuple.
@@ -105,4 +111,7 @@ EVENT_COLUMNS: dict[str, tuple[str, ...]] = {
     EventType.WALL_CLOCK_READ: ("wall_clock_s",),
     EventType.GONE_WITHDRAWN: ("owner",),
     EventType.MESSAGE_CONFIRMED: (*_MESSAGE_COLUMNS, "value"),  # The recipient's address.
+    EventType.ROSTER_SIGNED: ("owner", "key", "text"),  # The text lists the channels.
+    EventType.ROSTER_REFUSED: ("owner", "text"),  # The cause.
+    EventType.ROSTER_CHANGED: ("owner", "key", "text", "value"),  # The stamp.
 }

@@ -9,6 +9,7 @@ from cellmesh.analysis.history.reading import Event, History
 from cellmesh.analysis.history.schema import EventType
 from cellmesh.analysis.intervals import NEVER_US, Integers
 from cellmesh.analysis.truth.messages import Message, MessageLedger
+from cellmesh.analysis.truth.roster import RosterHistory
 from cellmesh.analysis.truth.versions import VersionIndex
 from cellmesh.errors import InputError
 
@@ -42,7 +43,7 @@ def format_message_id(message: Message) -> str:
 
 
 def select_message(history: History, message_id: str) -> Subject:
-    ledger = MessageLedger(history)
+    ledger = MessageLedger(history, RosterHistory(history))
     message = next((m for m in ledger.by_key.values() if format_message_id(m) == message_id), None)
     if message is None:
         raise InputError(

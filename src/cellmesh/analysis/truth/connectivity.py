@@ -32,7 +32,14 @@ class Connectivity:
     `groups` and `group_boundaries_us` name its partition group in the same way.
     """
 
-    def __init__(self, history: History, lifecycle: Lifecycle, propagation: Propagation) -> None:
+    def __init__(
+        self,
+        history: History,
+        lifecycle: Lifecycle,
+        propagation: Propagation,
+        revoked_us: dict[int, int],
+    ) -> None:
+        """A node is connected to no other from its time in `revoked_us` on."""
         self._running = lifecycle.running
         node_count, active = history.node_count, lifecycle.active
         actions_by_time: defaultdict[int, list[Action]] = defaultdict(list)
@@ -40,7 +47,7 @@ class Connectivity:
             if action.action in _TOPOLOGY_ACTIONS and action.time_us < history.end_us:
                 actions_by_time[action.time_us].append(action)
         times_us = sorted(
-            {0, history.end_us, *actions_by_time}
+            {0, history.end_us, *actions_by_time, *revoked_us.values()}
             | {*active.starts_us.tolist(), *active.ends_us.tolist()}
         )
         tracker = ComponentTracker(history.scenario, propagation)
@@ -61,6 +68,7 @@ class Connectivity:
                 groups_by_time[start_us] = groups.copy()
             active_groups = groups.copy()
             active_groups[active.find_ends(nodes, start_us) < 0] = INACTIVE
+            active_groups[[node for node in revoked_us if revoked_us[node] <= start_us]] = INACTIVE
             tracker.add_period(start_us, times_us[index + 1], active_groups, is_pair_blocked)
         self.boundaries_us: Integers = np.array([*tracker.times_us, history.end_us])
         self.labels: Labels = np.stack(tracker.label_rows, axis=1)

@@ -13,6 +13,7 @@ import numpy as np
 from cellmesh.analysis.history.reading import NULL, Event, History
 from cellmesh.analysis.history.schema import EventType, MessageKey
 from cellmesh.analysis.intervals import NEVER_US, Integers, IntervalSet
+from cellmesh.analysis.truth.roster import RosterHistory
 
 RING_SIZE = 128
 
@@ -106,7 +107,8 @@ class _Disk:
 class MessageLedger:
     """A node holds a message while it is in a record of its store or in its inbox."""
 
-    def __init__(self, history: History) -> None:
+    def __init__(self, history: History, roster: RosterHistory) -> None:
+        self._roster = roster
         self.messages: list[Message] = []  # By sender, then in send order.
         self.by_key: dict[MessageKey, Message] = {}
         self.reused_keys: list[Message] = []
@@ -137,6 +139,8 @@ class MessageLedger:
             if (message := self.find_message(event)) and message.sender == event.node:
                 message.acknowledged_us = min(message.acknowledged_us, event.time_us)
         self._read_confirmations(history)
+        for message in self.messages if roster.requests else ():
+            self._remove_former_readers(message)
         for sender, messages in groupby(self.messages, attrgetter("sender")):
             accepted = [message for message in messages if not message.is_refused]
             # A message that waits for its recipient's key has no body to store, but fills the ring.
@@ -169,8 +173,36 @@ class MessageLedger:
         return [
             message
             for message in messages
-            if message.is_addressed_to(notice.node) and message.sent_us <= notice.time_us
+            if message.is_addressed_to(notice.node)
+            and message.sent_us <= notice.time_us
+            and not self.was_off_channel(message, notice.node, notice.time_us)
         ]
+
+    def was_off_channel(self, message: Message, node: int, end_us: int) -> bool:
+        """Return whether the roster had `node` off the channel at some time since the send."""
+        return False in self._roster.list_memberships(
+            node, message.recipient, message.sent_us, end_us
+        )
+
+    def _remove_former_readers(self, message: Message) -> None:
+        """A revocation of the sender, or a change of channels, ends an outstanding delivery."""
+        is_revoked = message.sender in self._roster.revoked_us
+        former_readers = [
+            node
+            for node in message.readers.tolist()
+            if message.get_resolved_us(node) == NEVER_US
+            and node not in message.confirmed_us
+            and (is_revoked or self.was_off_channel(message, node, NEVER_US))
+        ]
+        message.readers = np.setdiff1d(message.readers, np.array(former_readers, np.int64))
+
+    def _list_members(self, provisioned: list[int], channel: str, time_us: int) -> Integers:
+        members = set(provisioned)
+        for node in self._roster.list_reassigned_nodes():
+            memberships = self._roster.list_memberships(node, channel, time_us, time_us)
+            if memberships:
+                members = members | {node} if all(memberships) else members - {node}
+        return np.array(sorted(members), np.int64)
 
     def _list_predecessors(self, first: Message, last_number: int) -> list[Message]:
         """Return what a range from 0 to `last_number` covers before the session's `first` message.
@@ -219,7 +251,7 @@ class MessageLedger:
             if event.type is EventType.CONFIRMATION_REQUESTED:
                 self.messages[-1].needs_confirmation = True
                 continue
-            readers = np.array(members[event.recipient], np.int64)
+            readers = self._list_members(members[event.recipient], event.recipient, event.time_us)
             message = Message(
                 event.node,
                 event.session_id,

@@ -6,6 +6,7 @@ from cellmesh.analysis.truth.disks import DiskLineage
 from cellmesh.analysis.truth.lifecycle import Lifecycle
 from cellmesh.analysis.truth.messages import MessageLedger
 from cellmesh.analysis.truth.outages import Outages
+from cellmesh.analysis.truth.roster import RosterHistory
 from cellmesh.analysis.truth.sessions import index_sessions
 from cellmesh.analysis.truth.versions import VersionIndex
 from cellmesh.channel.propagation import Propagation
@@ -19,7 +20,10 @@ class Run:
         self.lifecycle = Lifecycle(history)
         self.disks = DiskLineage(history)
         self.sessions = index_sessions(history)
-        self.connectivity = Connectivity(history, self.lifecycle, self.propagation)
+        self.roster = RosterHistory(history)
+        self.connectivity = Connectivity(
+            history, self.lifecycle, self.propagation, self.roster.revoked_us
+        )
         self.outages = Outages(history)
         self.versions = VersionIndex(history)
-        self.ledger = MessageLedger(history)
+        self.ledger = MessageLedger(history, self.roster)

@@ -1,7 +1,7 @@
 """Validates a client's packet and performs it as a write on the node."""
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 from google.protobuf.message import DecodeError
@@ -41,17 +41,17 @@ def convert_errors_to_refusals() -> Iterator[None]:
         raise PacketRefusedError(RoutingError.BAD_REQUEST, str(error)) from error
 
 
-def execute_packet(node: NodeClient, packet: Any) -> Write | None:
-    """Return the write that the `MeshPacket` caused, if any."""
+def execute_packet(node: NodeClient, packet: Any, channels: Sequence[str] | None) -> Write | None:
+    """Return the write that the `MeshPacket` caused, if any. `channels` are the handshake's."""
     port_number = packet.decoded.portnum
     if port_number in TEXT_PORT_NUMBERS:
-        return _send_text(node, packet)
+        return _send_text(node, packet, channels)
     if port_number == PortNumber.ADMIN_APP:
         return _execute_admin_message(node, packet)
     raise PacketRefusedError(RoutingError.BAD_REQUEST, f"portnum={port_number} is not supported")
 
 
-def _send_text(node: NodeClient, packet: Any) -> SentMessage:
+def _send_text(node: NodeClient, packet: Any, channels: Sequence[str] | None) -> SentMessage:
     payload = packet.decoded.payload
     if len(payload) > MAX_MESSAGE_SIZE_BYTES:
         raise PacketRefusedError(
@@ -64,7 +64,7 @@ def _send_text(node: NodeClient, packet: Any) -> SentMessage:
             f"the reaction has reply_id={packet.decoded.reply_id}, which is no message that this "
             "node has; send the answer as a text",
         )
-    recipient, key = _get_recipient(node, packet), create_idempotency_key(packet.id)
+    recipient, key = _get_recipient(node, packet, channels), create_idempotency_key(packet.id)
     if packet.decoded.portnum == PortNumber.ALERT_APP:
         # The official client awaits no answer to an alert, so one over the rate limit would be
         # lost unnoticed. It goes as a labelled text, which repeats any other cause of a refusal.
@@ -73,9 +73,9 @@ def _send_text(node: NodeClient, packet: Any) -> SentMessage:
     return node.send_message(recipient, text, key)
 
 
-def _get_recipient(node: NodeClient, packet: Any) -> str:
+def _get_recipient(node: NodeClient, packet: Any, channels: Sequence[str] | None) -> str:
     if packet.to == BROADCAST_NODE_NUMBER:
-        channels = node.get_info().channels
+        channels = node.get_info().channels if channels is None else channels
         if packet.channel >= len(channels):
             raise PacketRefusedError(
                 RoutingError.NO_CHANNEL, f"the node has no channel with index={packet.channel}"

@@ -83,7 +83,9 @@ class Session(NodeFollower):
         self._is_closed = False
         self._wait_state_lock = threading.Lock()  # `_lock` may be held during a blocked send.
         self._lock = threading.Lock()  # Guards the attributes below and the order of the output.
-        self._translator = Translator(locator.address, assign_short_names(locator.node_names))
+        self._translator = Translator(
+            locator.address, assign_short_names(locator.read_node_names())
+        )
         self._read_tracker = ReadTracker(connection)
         self._pending_config_id: int | None = None  # Of a handshake that waits for the node.
         self._reported_views: dict[int, NodeView] = {}
@@ -253,6 +255,7 @@ class Session(NodeFollower):
         with self.locator.connect() as node:
             info, views = node.get_info(), node.list_nodes()
         self._translator.set_info(info)
+        self._translator.channels = info.channels
         self._reported_views = {view.address: view for view in views}
         self._connection.send_payloads(self._translator.encode_handshake(config_id, views))
         if not self.is_started():
@@ -265,7 +268,11 @@ class Session(NodeFollower):
         try:
             with convert_errors_to_refusals(), self.locator.connect() as node:
                 responses = answer_query(node, self._translator, packet)
-                write = execute_packet(node, packet) if responses is None else None
+                write = (
+                    execute_packet(node, packet, self._translator.channels)
+                    if responses is None
+                    else None
+                )
         except PacketRefusedError as error:
             logger.warning("Refused a packet: %s", error)
             self._connection.send_payloads(
@@ -296,15 +303,16 @@ class Session(NodeFollower):
         if previous is None or _get_revision(previous) != _get_revision(view):
             self._connection.send_payloads(self._translator.encode_node_update(previous, view))
             self._reported_views[view.address] = view
+        if previous and previous.channels != view.channels and view.name == self.locator.node_name:
+            self._connection.send_payloads(self._translator.encode_channel_notice(view.channels))
 
     def _report_expiry(self, node: NodeClient, message: SentMessage) -> None:
         if not message.is_expired or message.message_id in self._expired_message_ids:
             return
         is_earlier = message.message_id in self._initial_read_state.expired_message_ids
-        is_direct = message.recipient in self.locator.node_names  # Otherwise it has `confirm`.
-        address = (
-            self.locator.node_names.index(message.recipient) if is_direct else self.locator.address
-        )
+        addresses = {view.name: view.address for view in self._reported_views.values()}
+        addresses.update((name, each) for each, name in enumerate(self.locator.node_names))
+        address = addresses.get(message.recipient, self.locator.address)  # Or it is a channel.
         payload = self._translator.encode_expiry_notice(message, address, is_earlier)
         self._forward_text(node, [payload], address)
         self._expired_message_ids |= {message.message_id}
@@ -376,4 +384,9 @@ def _refresh_write(node: NodeClient, write: Write) -> Write | None:
 
 def _get_revision(view: NodeView) -> tuple[object, ...]:
     cells = (view.display_name, view.position, view.telemetry)
-    return (view.state, *(cell.version if cell else None for cell in cells))
+    return (
+        view.state,
+        view.roster_name,
+        view.channels,
+        *(cell.version if cell else None for cell in cells),
+    )

@@ -12,11 +12,15 @@ def assign_short_names(node_names: Sequence[str]) -> list[str]:
     """Return a visible short name for each address. No two are equal in any letter case."""
     short_names: dict[str, str] = {}  # By their case-folded form.
     for address, name in enumerate(node_names):
-        # No abbreviation contains "#", and three hex digits hold any address.
-        candidates = (*_list_abbreviations(name), f"#{address:03x}")
+        candidates = (*_list_abbreviations(name), format_address(address))
         short_name = next(text for text in candidates if text.casefold() not in short_names)
         short_names[short_name.casefold()] = short_name
     return list(short_names.values())
+
+
+def format_address(address: int) -> str:
+    """No abbreviation contains "#", and three hex digits hold any address."""
+    return f"#{address:03x}"
 
 
 def _list_abbreviations(name: str) -> list[str]:

@@ -28,6 +28,7 @@ from cellmesh.gateways.meshtastic.schema import (
     RoutingError,
     encode_message,
 )
+from cellmesh.gateways.meshtastic.short_names import format_address
 from cellmesh.gateways.presentation import (
     convert_age_to_timestamp,
     describe_delay,
@@ -89,6 +90,8 @@ class Translator:
 
     def __init__(self, address: int, short_names: Sequence[str]) -> None:
         self._short_names = short_names  # By address.
+        # Of the last handshake. The client keeps their indexes when the roster changes them.
+        self.channels: Sequence[str] | None = None
         self.node_number = get_node_number(address)
         self._request_time_s = time.monotonic()
 
@@ -184,15 +187,18 @@ class Translator:
             text = f"{NOTICE_PREFIX} {describe_gap(item)}"
         else:
             is_urgent = item.urgent
-            warning = ", ".join(filter(None, ["urgent" if is_urgent else "", describe_delay(item)]))
+            channels = self._info.channels if self.channels is None else self.channels
+            is_unlisted = item.recipient.startswith("#") and item.recipient not in channels
+            warnings = ["urgent" * is_urgent, item.recipient * is_unlisted, describe_delay(item)]
+            warning = ", ".join(filter(None, warnings))
             text = _prepend_warning(item.text, warning, is_earlier) if warning else item.text
             if item.position:
                 suffix = f" (sent from {format_position(item.position)})"
                 if _encode_text(text + suffix, is_earlier).endswith(suffix.encode()):
                     text += suffix
-            if item.recipient in self._info.channels:
+            if item.recipient in channels:
                 recipient = BROADCAST_NODE_NUMBER
-                channel_index = self._info.channels.index(item.recipient)
+                channel_index = channels.index(item.recipient)
         return _encode_text_packets(
             (get_node_number(item.sender_address), recipient),
             _encode_text(text, is_earlier),
@@ -201,6 +207,13 @@ class Translator:
             channel_index,
             item.received_at,
         )
+
+    def encode_channel_notice(self, channels: Sequence[str]) -> list[bytes]:
+        names = " ".join(channels) or "none"
+        text = f"{NOTICE_PREFIX} Your channels have changed. Reconnect to use them: {names}"
+        packet_id = zlib.crc32(f"{time.time()}/{text}".encode())
+        numbers = (self.node_number, self.node_number)
+        return _encode_text_packets(numbers, _encode_text(text, False), packet_id, False)
 
     def encode_emergency_notice(
         self, view: NodeView, cell: Cell[Emergency], key: str, is_earlier: bool
@@ -271,12 +284,15 @@ class Translator:
         )
 
     def get_user_fields(self, view: NodeView) -> dict[str, object]:
-        long_name = view.display_name.value if view.display_name else view.name
+        long_name = view.display_name.value if view.display_name else view.roster_name or view.name
+        is_listed = view.address < len(self._short_names)  # Otherwise it was added since.
         return {
             "id": format_node_id(get_node_number(view.address)),
             # The official CLI prints names to the terminal without escaping.
             "long_name": replace_control_characters(long_name),
-            "short_name": self._short_names[view.address],
+            "short_name": self._short_names[view.address]
+            if is_listed
+            else format_address(view.address),
             "hw_model": PRIVATE_HARDWARE_MODEL,
             "role": DeviceRole.ROUTER if view.kind == "repeater" else DeviceRole.CLIENT,
         }

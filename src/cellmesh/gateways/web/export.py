@@ -52,6 +52,8 @@ def encode_geojson(sightings: Sequence[Sighting], emergencies: Mapping[str, str]
             "properties": {
                 "name": sighting.name,
                 "display_name": sighting.display_name,
+                "roster_name": sighting.roster_name,
+                "is_revoked": sighting.is_revoked,
                 "kind": sighting.kind,
                 "channels": " ".join(sighting.channels),
                 "state": sighting.state,
@@ -90,7 +92,7 @@ def encode_gpx(sightings: Sequence[Sighting], emergencies: Mapping[str, str]) ->
         waypoint = ElementTree.SubElement(
             root, "wpt", lat=f"{sighting.latitude:.7f}", lon=f"{sighting.longitude:.7f}"
         )
-        display_name = sighting.display_name or sighting.name
+        display_name = sighting.display_name or sighting.roster_name or sighting.name
         heard_time = format_timestamp(sighting.heard_at) or "unknown"
         fix_time = format_timestamp(sighting.fix_at)
         summary = (

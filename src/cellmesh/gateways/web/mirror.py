@@ -79,7 +79,9 @@ class NodeMirror(NodeFollower):
         self.node_id = f"{locator.mesh_id}-{locator.address}"  # Differs for any other gateway.
         self.first_attempt_event = threading.Event()
         self._sighting_log = sighting_log
-        self.incident_log = IncidentLog(open_incident_store(locator), len(locator.node_names))
+        self.incident_log = IncidentLog(
+            open_incident_store(locator), len(locator.read_node_names())
+        )
         self._health = Health()
         self._health_monitor: HealthMonitor  # Of the present connection.
         self._connection_error: str | None = f"connecting to node {locator.node_name!r}"

@@ -51,6 +51,8 @@ class Sighting(Struct):
     is_last_write_missing: bool = False
     is_reader_isolated: bool = False
     is_gone_report_outdated: bool = False  # The node's is from a backup, and precedes `heard_at`.
+    roster_name: str | None = None
+    is_revoked: bool = False
 
     @property
     def position(self) -> Position | None:
@@ -103,7 +105,13 @@ def merge_view(
 
     A logged value stays only if the node has none, or has lost it with its disk.
     """
-    sighting = replace(previous, kind=view.kind, channels=view.channels)
+    sighting = replace(
+        previous,
+        kind=view.kind,
+        channels=view.channels,
+        roster_name=view.roster_name,
+        is_revoked=view.is_revoked,
+    )
     _merge_state(sighting, view, speed, request_time_s)
     last_known = view.last_known or LateCells()
 

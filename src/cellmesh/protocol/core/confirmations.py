@@ -78,6 +78,7 @@ class ConfirmedSets:
             member.address
             for member in self._directory.list_members()
             if member.address != sender
+            and (is_direct(recipient) or not self._directory.is_revoked(member.address))
             and recipient in map_recipient_names(self._context.network, member)
         )
 

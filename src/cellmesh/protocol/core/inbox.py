@@ -13,7 +13,7 @@ import msgspec
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.directory import BodyCodec, Directory
 from cellmesh.protocol.core.grid import get_coordinates
-from cellmesh.protocol.core.recipients import is_direct, map_recipient_names
+from cellmesh.protocol.core.recipients import is_direct
 from cellmesh.protocol.core.records import FORK, Cell, Link, Message, Receipt
 from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.effects import GapNoticed, HistoryReset, MessageDelivered
@@ -108,7 +108,7 @@ class Inbox:
         self._codec = codec
         self._publish_record = publish_record
         self._confirm_delivery = confirm_delivery
-        self.recipient_names = map_recipient_names(context.network, context.member)
+        self.recipient_names = directory.own_recipients
         self._cursors: dict[int, Cursor] = {
             int(sender): cursor
             for sender, cursor in context.load_records(CURSOR_KEY_PREFIX, Cursor)
@@ -118,7 +118,8 @@ class Inbox:
         self.blocked_messages: dict[int, list[Message]] = {}
 
     def is_addressed(self, message: Message) -> bool:
-        return message.recipient in self.recipient_names
+        is_revoked = message.owner in self._directory.revoked_addresses
+        return message.recipient in self.recipient_names and not is_revoked
 
     def note_fork(self, fork: Cell) -> None:
         cursor = self._get_cursor(fork.owner)
@@ -128,12 +129,15 @@ class Inbox:
     def advance_cursor(self, sender: int, now_us: int) -> None:
         """Pass, and deliver, each message of `sender` that can."""
         cursor, blocked = self._get_cursor(sender), []
+        has_entry = self._context.address in self._directory.roster_names
         for message in sorted(self._store.rings.get(sender, {}).values(), key=_get_rank):
             if self._is_in_gap(cursor, message):
                 if self.is_addressed(message) and message.link not in cursor.delivered_links:
                     self._deliver_late_message(cursor, message, now_us)
             elif message.number > cursor.passed_numbers.get(message.session_id, 0):
                 blocked.append(message)
+            elif has_entry and self._is_of_new_channel(cursor, message):
+                self._deliver_late_message(cursor, message, now_us)
         index = 0
         while index < len(blocked):  # A raised stamp can rank a message above its successors.
             if self._pass_message(cursor, blocked[index], blocked, now_us):
@@ -230,10 +234,23 @@ class Inbox:
     def _is_in_gap(self, cursor: Cursor, message: Message) -> bool:
         return any(gap.includes_message(message) for gap in cursor.gaps)
 
+    def _is_of_new_channel(self, cursor: Cursor, message: Message) -> bool:
+        """Return whether `message` has passed while this reader was not on its channel."""
+        if is_direct(message.recipient) or not self.is_addressed(message) or message.stamp < 0:
+            return False
+        ring, links = self._store.rings[message.owner], cursor.delivered_links
+        # A retained message may be older than all of a full list.
+        return message.link not in links and (
+            len(links) < MAX_CURSOR_LIST_SIZE or message != min(ring.values(), key=_get_rank)
+        )
+
     def _list_awaited_links(self, cursor: Cursor, message: Message) -> list[Link]:
         """The skipped messages may be for any node that is not a reader of `message`."""
         links, ring = message.links, self._store.rings[message.owner]
-        if message.skip_count and not self.is_addressed(message):
+        if message.skip_count and (
+            not self.is_addressed(message)
+            or message.recipient in self._directory.unskippable_recipients
+        ):
             links = ((message.session_id, message.number - 1),)
         return [
             link

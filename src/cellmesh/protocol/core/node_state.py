@@ -35,6 +35,7 @@ from cellmesh.protocol.core.records import (
     LOSS,
     MEMBER,
     POSITION,
+    SIGNED_KINDS,
     SITE,
     SITE_UNIT_M,
     Cell,
@@ -45,12 +46,14 @@ from cellmesh.protocol.core.records import (
     create_copy,
     is_newer_cell,
 )
+from cellmesh.protocol.core.roster import Roster
 from cellmesh.protocol.core.rows import Form, Row
 from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.core.urgency import UrgentLimit
 from cellmesh.protocol.effects import SessionStarted
 from cellmesh.protocol.interface import ConfirmationView, OwnerState, OwnerView, WriteState
-from cellmesh.protocol.provisioning import Member
+from cellmesh.protocol.provisioning import Member, NodeKind
+from cellmesh.protocol.roster_interface import RosterChange, RosterEntry
 from cellmesh.protocol.values import CellCopy, CellKind, MessageId
 
 RECORD_FORMAT_KEY = "format"
@@ -76,6 +79,7 @@ class NodeState:
         self._owner = Owner(context, clock, store)
         for cell in filter(None, store.cells[MEMBER]):
             directory.add_member(cell)
+        self.roster = Roster(context, clock, store, directory, catch_up_us)
         self.presence = Presence(context, clock, store, directory, catch_up_us)
         self._outbox = Outbox(context, clock, store, directory, codec)
         self.confirmed = ConfirmedSets(context, store, directory)
@@ -106,6 +110,10 @@ class NodeState:
     @property
     def is_ended(self) -> bool:
         return self._owner.is_ended
+
+    @property
+    def is_revoked(self) -> bool:
+        return self._context.address in self.directory.revoked_addresses
 
     @property
     def has_lost_disk(self) -> bool:
@@ -168,6 +176,12 @@ class NodeState:
         self._update_unacknowledged()
         return message.id
 
+    def change_roster(self, change: RosterChange, now_us: int) -> RosterEntry:
+        self._merge_signed_cell(self.roster.sign_change(change, now_us), now_us, now_us, True)
+        address = change.address
+        unknown = Member(address, self.directory.get_name(address), NodeKind.HANDHELD, (), b"")
+        return self.roster.view_entry(self.directory.get_member(address) or unknown)
+
     def end_session(self, now_us: int) -> None:
         self._owner.end_session(now_us)
         self._update_unacknowledged()
@@ -202,7 +216,10 @@ class NodeState:
             for kind in CLIENT_KINDS
         }
         cells = {kind: view for kind, view in views.items() if view}
-        return OwnerView(member, OwnerState.ALIVE, 0, cells)
+        name = self.directory.get_roster_name(context.address)
+        return OwnerView(
+            member, OwnerState.ALIVE, 0, cells, roster_name=name, is_revoked=self.is_revoked
+        )
 
     def review_timeouts(self, now_us: int) -> None:
         """Call this at `next_review_us`."""
@@ -271,6 +288,8 @@ class NodeState:
                 return
             del self._pending_receipts[record.key]
             self._context.defer_record(PENDING_RECEIPTS_KEY, list(self._pending_receipts.values()))
+        elif isinstance(record, Cell) and record.kind in SIGNED_KINDS:
+            self.roster.acknowledge_cell(record)
         elif record.owner != self._context.address:
             return
         elif isinstance(record, Cell):
@@ -337,7 +356,9 @@ class NodeState:
 
     def _merge_cell(self, cell: Cell, created_us: int, now_us: int) -> None:
         owner, kind = cell[:2]
-        if owner == self._context.address and kind != FORK:
+        if kind in SIGNED_KINDS:
+            self._merge_signed_cell(cell, created_us, now_us, False)
+        elif owner == self._context.address and kind != FORK:
             self._owner.merge_cell(cell)
         elif kind in CLIENT_KINDS or kind == END:
             self.presence.merge_cell(cell, created_us, now_us)
@@ -346,13 +367,35 @@ class NodeState:
             self.store.store_cell(cell)
             if kind == FORK and owner != self._context.address:
                 self._inbox.note_fork(cell)
-            elif kind == MEMBER:
+            elif kind == MEMBER and not self.directory.is_on_roster(owner):
                 self.directory.add_member(cell)
                 self.presence.note_member(owner, now_us)
                 self.presence.note_alive((owner,), created_us, now_us)
                 self._outbox.seal_waiting_messages()
                 self._update_unacknowledged()
                 self._inbox.advance_cursor(owner, now_us)
+
+    def _merge_signed_cell(
+        self, cell: Cell, created_us: int, now_us: int, is_written_here: bool
+    ) -> None:
+        directory, own_address = self.directory, self._context.address
+        known = set(directory.list_addresses()) - directory.revoked_addresses
+        revoked = set(directory.revoked_addresses)
+        if not self.roster.merge_cell(cell, created_us, is_written_here):
+            return
+        new_addresses = {cell.owner} - known | directory.revoked_addresses - revoked
+        for address in sorted(new_addresses - {own_address}):
+            self.presence.note_member(address, now_us)
+        self._context.effects.changed_owners.append(cell.owner)
+        self._outbox.seal_waiting_messages()
+        self._update_unacknowledged()
+        senders = self.store.rings.keys() if cell.owner == own_address else new_addresses
+        for sender in sorted(senders - {own_address}):
+            self._inbox.advance_cursor(sender, now_us)
+            self._gaps.skip_expired_holes(sender, now_us)
+            # So that the transport requests what a newly addressed message waits for.
+            for message in self._inbox.blocked_messages.get(sender, [])[-1:]:
+                self.store.changes.append((message, message))
 
     def _merge_message(self, message: Message, sent_us: int, now_us: int) -> None:
         store, sender = self.store, message.owner
@@ -403,6 +446,7 @@ class NodeState:
                 del self._pending_receipts[key]  # Another node has sent a later one.
         records: list[Record] = [
             *self._owner.list_pending_cells(),
+            *self.roster.list_pending_cells(),
             *self._outbox.list_pending_messages(),
             *self._pending_receipts.values(),
         ]

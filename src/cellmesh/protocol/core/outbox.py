@@ -218,6 +218,8 @@ class Outbox:
         if name == self._context.member.name:
             raise WriteRefusedError(f"recipient {name!r} is the sender")
         if (member := self._directory.find_member(name)) is not None:
+            if self._directory.is_revoked(member.address):
+                raise WriteRefusedError(f"recipient {name!r} is revoked")
             return member.address, member.public_key
         if not may_be_unknown:
             raise WriteRefusedError(f"unknown recipient: no node is named {name!r}")

@@ -230,6 +230,8 @@ class Presence:
             has_shut_down=is_gone and end is not None,
             is_last_write_missing=end is not None and not self._has_texts(address, end.value[-1]),
             is_reader_isolated=is_isolated,
+            roster_name=self._directory.get_roster_name(address),
+            is_revoked=self._directory.is_revoked(address),
         )
 
     def _find_naming_us(self, cell: Cell) -> int:
@@ -348,6 +350,11 @@ class Presence:
     def _review_owner(self, address: int, now_us: int) -> None:
         if self._directory.get_member(address) is None:
             self._is_live[address] = True  # No client sees it before `note_member`.
+            return
+        if self._directory.is_revoked(address):
+            self._is_live[address] = False
+            if address not in self._gone:
+                self._set_gone(address, True)
             return
         heard_us, end = self.heard_us[address], self._get_end(address)
         deadline_us = self._get_silence_start_us(address) + GONE_TIMEOUT_US

@@ -23,7 +23,11 @@ MEMBER = 6  # A walk-in's identity: (name, kind, channels, public key).
 SITE = 7  # Where a repeater stands, in units of `SITE_UNIT_M`.
 FORK = 8  # Any node writes it: the session, and the stamp, of a message that revealed a lost disk.
 LOSS = 9  # The owner may lack its own messages up to this stamp. It has no value.
-KIND_COUNT = 10
+# The administrator writes these two about their owner. Each value ends with the signature.
+ROSTER = 10  # (names, channels, (name, kind, public key) unless it is on the provisioned roster)
+REVOCATION = 11  # (revoked addresses, seconds until the next network key, its encrypted secret)
+SIGNED_KINDS = (ROSTER, REVOCATION)
+KIND_COUNT = 12
 
 SESSION_ID_BITS = 32
 CHAIN_ID_BITS = 12

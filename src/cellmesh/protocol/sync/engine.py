@@ -13,6 +13,7 @@ from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT, TurnScheduler
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import SITE
+from cellmesh.protocol.sync.announcements import KeyAnnouncer
 from cellmesh.protocol.sync.dispatch import ABSENCE_LAPS, FrameDispatcher
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Framer, OutgoingFrame
@@ -50,6 +51,7 @@ class Activity(Enum):
     URGENT_REPORT = auto()  # It takes two report slots, which a storm of messages leaves alone.
     URGENT_TURN = auto()  # Out of turn.
     ADVERTISEMENT = auto()
+    ANNOUNCEMENT = auto()  # Of the network key, in a window.
     CLOCK_TURN = auto()  # An empty frame with the clock. It does not make its sender a relay.
 
 
@@ -59,7 +61,8 @@ class Gossip:
         self._clock = clock = state.clock
         self._state = state
         self.grid = grid = get_slot_grid(context.network)
-        self._framer = Framer(context, grid, clock)
+        self._framer = Framer(context, grid, state)
+        self._announcer = KeyAnnouncer(context, grid, state, self._framer)
         self._budget = AirtimeBudget(context)
         self._neighbours = Neighbours(grid.turn_interval_us)
         self._backbone = Backbone(context, grid, clock, self._neighbours)
@@ -134,6 +137,8 @@ class Gossip:
             )
         if Activity.URGENT_TURN not in slots and self._needs_urgent_turn():
             slots[Activity.URGENT_TURN] = grid.find_slot(SlotKind.TURN, first_slot)
+        if now_us >= self._announcer.window_due_us and Activity.ANNOUNCEMENT not in slots:
+            slots[Activity.ANNOUNCEMENT] = grid.find_slot(SlotKind.WINDOW, first_slot)
         # On another clock, a relay's turns may always collide with its neighbours' turns.
         needs_reports = (
             self.relay is None
@@ -171,8 +176,11 @@ class Gossip:
     def receive_frame(self, arrival_us: int, payload: bytes, rssi_dbm: int, now_us: int) -> bool:
         """Return whether the frame is accepted. Raises MalformedFrameError."""
         state, radio = self._state, self._context.radio
+        if state.is_revoked:
+            return False
         request_us = arrival_us - radio.airtime_us[len(payload)] - radio.turnaround_us
         if (frame := self._framer.open_payload(request_us, payload)) is None:
+            self._announcer.receive_refused_frame(payload, request_us, now_us)
             if not self._clock.is_set:  # A mesh is running, and this wall clock may be wrong.
                 max_listen_us = self._listen_us + MAX_LISTEN_LAPS * self.grid.turn_interval_us
                 self._review_us = min(now_us + self._listen_us, max_listen_us)
@@ -270,6 +278,13 @@ class Gossip:
         if self._budget.get_balance_us(now_us) < self._compute_min_balance_us(slot, now_us):
             if activity is Activity.TURN and self.relay is not None and grid.are_turns_limited:
                 frame = self._build_liveness_turn(slot, now_us)
+        elif activity is Activity.ANNOUNCEMENT:
+            if now_us >= self._announcer.window_due_us:
+                frame = self._announcer.build_frame(slot, now_us)
+        elif activity is Activity.TURN and self._announcer.claim_turn(
+            self._offers.relay_count, now_us
+        ):
+            frame = self._announcer.build_frame(slot, now_us)
         elif is_advertisement:
             frame = self._build_advertisement(slot, now_us)
         elif is_probe or activity is Activity.CLOCK_TURN:
@@ -296,7 +311,7 @@ class Gossip:
             or (self._may_borrow(now_us) and self._borrower.borrow_turn(slot, self._free_colours))
         ):
             frame = self._build_turn(self.relay, slot, now_us)
-        if frame is None:
+        if frame is None or self._state.is_revoked:
             return
         self._last_slot, body = slot + (activity is Activity.URGENT_REPORT), frame.body
         if grid.get_kind(slot) is not SlotKind.REPORT:

@@ -7,11 +7,12 @@ from typing import NamedTuple
 
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import NodeContext
-from cellmesh.protocol.core.clock import MeshClock
+from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.effects import Purpose, Transmission
+from cellmesh.protocol.sync.frame_keys import FrameKeys, open_with_keys
 from cellmesh.protocol.values import MessageId
-from cellmesh.protocol.wire.envelope import Header, count_overhead_bytes, open_frame, seal_frame
+from cellmesh.protocol.wire.envelope import Header, count_overhead_bytes, seal_frame
 from cellmesh.protocol.wire.frame_codec import FrameBody, decode_items
 from cellmesh.protocol.wire.frames import FrameOrigin, Item, Rows
 
@@ -29,13 +30,16 @@ class OutgoingFrame(NamedTuple):
     has_clock: bool
     body: FrameBody
     is_local: bool = False  # It is only for the sender's crew.
+    is_announcement: bool = False  # Of the network key; see `announcements.py`.
 
 
 class Framer:
-    def __init__(self, context: NodeContext, grid: SlotGrid, clock: MeshClock) -> None:
+    def __init__(self, context: NodeContext, grid: SlotGrid, state: NodeState) -> None:
         self._context = context
         self._grid = grid
-        self._clock = clock
+        self._clock = state.clock
+        self._revoked_addresses = state.directory.revoked_addresses
+        self.keys = FrameKeys(context, state.roster)
         self._last_frames: dict[int, tuple[int, int]] = {}  # By sender: (session id, slot).
         # Each stays until it is heard on time, or this node sends its clock.
         self._lagging_senders: set[int] = set()
@@ -48,7 +52,7 @@ class Framer:
         self, slot: int, has_clock: bool = False, slot_count: int = 1
     ) -> OutgoingFrame:
         context = self._context
-        origin = self._create_origin(context.address, context.session_id, slot)
+        origin = self.create_origin(context.address, context.session_id, slot)
         size_bytes = self._grid.get_size_bytes(slot, slot_count) - count_overhead_bytes(has_clock)
         return OutgoingFrame(has_clock, FrameBody(context.network, origin, size_bytes))
 
@@ -60,10 +64,13 @@ class Framer:
         backoff_db: int = 0,
     ) -> Transmission:
         context, body = self._context, frame.body
-        if frame.has_clock:
+        key = self.keys.split_keys(self._grid.get_start_us(slot))[1][0]
+        if frame.is_announcement:
+            key = self.keys.announcement_key
+        elif frame.has_clock:
             self._lagging_senders.clear()
         header = Header(frame.has_clock, context.address, context.session_id, slot)
-        payload = seal_frame(context.network.key, header, body.writer.to_bytes())
+        payload = seal_frame(key, header, body.writer.to_bytes())
         sizes_bytes = {purpose: bits // 8 for purpose, bits in body.purpose_sizes_bits.items()}
         sizes_bytes[Purpose.OVERHEAD] = len(payload) - sum(sizes_bytes.values())
         rows = [row for item in body.items if isinstance(item, Rows) for row in item.rows]
@@ -78,16 +85,19 @@ class Framer:
         """
         network, mesh_us = self._context.network, request_us + self._clock.offset_us
         current_slot = self._grid.find_next_slot(mesh_us) - 1
-        opened = open_frame(network.key, payload, current_slot - PAST_SLOT_COUNT + 1)
+        keys = self.keys.split_keys(mesh_us)[1]
+        opened = open_with_keys(keys, payload, current_slot - PAST_SLOT_COUNT + 1)
         if opened is None or opened[0].sender == self._context.address:
             return None
         (_, sender, session_id, slot), body = opened
+        if sender in self._revoked_addresses:
+            return None
         last_session_id, last_slot = self._last_frames.get(sender, (None, -1))
         if slot < current_slot or slot <= last_slot:
             if session_id != last_session_id or slot > last_slot:
                 self._lagging_senders.add(sender)
             return None
-        origin = self._create_origin(sender, session_id, slot)
+        origin = self.create_origin(sender, session_id, slot)
         items = decode_items(network, origin, body)
         self._last_frames[sender] = (session_id, slot)
         # A turn that is late by less than its slot still overlaps this node's reports.
@@ -97,7 +107,7 @@ class Framer:
             self._lagging_senders.discard(sender)
         return Frame(origin, slot, items)
 
-    def _create_origin(self, sender: int, session_id: int, slot: int) -> FrameOrigin:
+    def create_origin(self, sender: int, session_id: int, slot: int) -> FrameOrigin:
         grid = self._grid
         time_us, is_turn = grid.get_deadline_us(slot), grid.get_kind(slot) is SlotKind.TURN
         return FrameOrigin(sender, session_id, time_us, is_turn, grid.predecessor_count)

@@ -6,7 +6,15 @@ from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.recipients import get_name_code
-from cellmesh.protocol.core.records import END, Cell, Message, Receipt, Record, is_urgent
+from cellmesh.protocol.core.records import (
+    END,
+    SIGNED_KINDS,
+    Cell,
+    Message,
+    Receipt,
+    Record,
+    is_urgent,
+)
 from cellmesh.protocol.sync.acknowledgements import list_acknowledged_records
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.offers import Offers
@@ -106,6 +114,8 @@ class RecordReceiver:
 
     def _is_author(self, address: int, record: Record) -> bool:
         """The owner of a receipt is the message's sender, but its author is the recipient."""
+        if isinstance(record, Cell) and record.kind in SIGNED_KINDS:
+            return True  # Any node may have taken it from the administrator.
         if not isinstance(record, Receipt):
             return address == record.owner
         return record.recipient in (address, get_name_code(self._state.directory.get_name(address)))

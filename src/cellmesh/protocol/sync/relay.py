@@ -13,6 +13,7 @@ from cellmesh.protocol.core.recipients import is_direct, map_recipient_names
 from cellmesh.protocol.core.records import (
     END,
     MEMBER,
+    REVOCATION,
     ROW_KINDS,
     SITE,
     TEXT_KINDS,
@@ -54,7 +55,8 @@ TRANSIT_EXPOSURE = 1.7  # Of a message of which this relay hears no reader, or o
 RECEIPT_EXPOSURE = 1.5
 OLD_EXPOSURE = 1.0  # An old record came by repair, so most neighbours have it.
 CELL_EXPOSURE = 2.0
-KIND_EXPOSURES = {END: 6.0, SITE: 4.0, MEMBER: 1.5}  # Every reader must have an end within 120 s.
+# Every reader must have an end within 120 s, and a revocation before the network key changes.
+KIND_EXPOSURES = {END: 6.0, SITE: 4.0, MEMBER: 1.5, REVOCATION: 4.0}
 END_REPEAT_INTERVAL_US = SHUTDOWN_NOTICE_US // 3  # The first sends share their losses.
 OVERDUE_SHARE = 0.15  # Of any turn: the most that overdue evidence takes ahead of messages.
 # Shares of the room that is left, while rows are due. They are also the least that repair gets.

@@ -93,7 +93,7 @@ class Repair:
         self._state = state
         self._offers = offers
         self._offer_record = offer_record
-        self._own_topics = map_recipient_names(context.network, context.member).keys()
+        self._own_topics = state.directory.own_recipients.keys()
         self.index = RecordIndex(state)
         self.summarizer = Summarizer(context, grid, self.index)
         self._differences: dict[int, list[Difference]] = {}  # By topic, newest first.

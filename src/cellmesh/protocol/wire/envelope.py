@@ -30,6 +30,10 @@ def count_overhead_bytes(has_clock: bool) -> int:
     return (CLOCK_HEADER_SIZE_BYTES if has_clock else SHORT_HEADER_SIZE_BYTES) + TAG_SIZE_BYTES
 
 
+def has_clock_header(payload: bytes) -> bool:
+    return payload >= b"\x80"
+
+
 def seal_frame(key: bytes, header: Header, body: bytes) -> bytes:
     high_slot, low_slot = divmod(header.slot, LOW_SLOT_COUNT)
     fields = (header.has_clock << ADDRESS_BITS | header.sender) << LOW_SLOT_BITS | low_slot

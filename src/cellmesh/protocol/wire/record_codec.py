@@ -18,6 +18,8 @@ from cellmesh.protocol.core.records import (
     MAX_LINK_COUNT,
     MEMBER,
     POSITION,
+    REVOCATION,
+    ROSTER,
     ROW_KINDS,
     SECOND_MS,
     SESSION_ID_BITS,
@@ -31,7 +33,10 @@ from cellmesh.protocol.core.records import (
     get_chain_id,
 )
 from cellmesh.protocol.core.rows import TICK_MS
+from cellmesh.protocol.key_tree import LABEL_SIZE_BYTES, list_subsets
 from cellmesh.protocol.provisioning import ADDRESS_BITS, KEY_SIZE_BYTES, Network, NodeKind
+from cellmesh.protocol.roster_interface import MAX_NAME_COUNT, MAX_REVOKED_COUNT
+from cellmesh.protocol.signatures import SIGNATURE_SIZE_BYTES
 from cellmesh.protocol.text import compress_text, decompress_text
 from cellmesh.protocol.values import (
     MAX_DISPLAY_NAME_SIZE_BYTES,
@@ -56,6 +61,7 @@ MAX_STAMP_CODE = 1 << 50  # Of a folded difference in milliseconds.
 STAMP_ORDER = 3
 ABSOLUTE_STAMP_ORDER = 32
 NUMBER_ORDER = 2
+KIND_CODE_MODULUS = 10
 
 
 class RecordContext(NamedTuple):
@@ -160,9 +166,17 @@ def read_value(reader: BitReader, kind: int) -> Any:
 
 def _write_member(writer: BitWriter, network: Network, value: Any) -> None:
     name, kind, channels, public_key = value
+    _write_identity(writer, name, kind, public_key)
+    _write_channels(writer, network, channels)
+
+
+def _write_identity(writer: BitWriter, name: str, kind: str, public_key: bytes) -> None:
     _write_text(writer, name)
     writer.write_unsigned(NODE_KINDS.index(kind))
     writer.write_bytes(public_key)
+
+
+def _write_channels(writer: BitWriter, network: Network, channels: tuple[str, ...]) -> None:
     roster_channels = list_roster_channels(network)
     writer.write_unsigned(len(channels), 2)
     for channel in channels:
@@ -173,23 +187,83 @@ def _write_member(writer: BitWriter, network: Network, value: Any) -> None:
 
 
 def _read_member(reader: BitReader, network: Network) -> tuple[Any, ...]:
+    name, kind, public_key = _read_identity(reader)
+    return name, kind, _read_channels(reader, network), public_key
+
+
+def _read_identity(reader: BitReader) -> tuple[str, str, bytes]:
     name, kind = _read_text(reader), NODE_KINDS[reader.read_unsigned(0, len(NODE_KINDS) - 1)]
-    public_key, roster_channels = reader.read_bytes(KEY_SIZE_BYTES), list_roster_channels(network)
-    channels = tuple(
+    return name, kind, reader.read_bytes(KEY_SIZE_BYTES)
+
+
+def _read_channels(reader: BitReader, network: Network) -> tuple[str, ...]:
+    roster_channels = list_roster_channels(network)
+    return tuple(
         roster_channels[reader.read_unsigned(2, len(roster_channels) - 1)]
         if reader.read_flag()
         else _read_text(reader)
         for _ in range(reader.read_unsigned(2))
     )
-    return name, kind, channels, public_key
+
+
+def _write_entry(writer: BitWriter, network: Network, value: Any) -> None:
+    names, channels, identity, signature = value
+    writer.write_unsigned(len(names))
+    for name in names:
+        _write_text(writer, name)
+    _write_channels(writer, network, channels)
+    if identity is not None:
+        _write_identity(writer, *identity)
+    writer.write_bytes(signature)
+
+
+def _read_entry(reader: BitReader, network: Network, owner: int) -> tuple[Any, ...]:
+    return (
+        tuple(_read_text(reader) for _ in range(reader.read_unsigned(0, MAX_NAME_COUNT))),
+        _read_channels(reader, network),
+        None if owner in network.roster else _read_identity(reader),
+        reader.read_bytes(SIGNATURE_SIZE_BYTES),
+    )
+
+
+def _write_revocation(writer: BitWriter, value: Any) -> None:
+    revoked, delay_s, copies, signature = value
+    writer.write_unsigned(len(revoked) - 1)
+    for address in revoked:
+        writer.write_bits(address, ADDRESS_BITS)
+    writer.write_unsigned(delay_s, 8)
+    writer.write_bytes(copies + signature)
+
+
+def _read_revocation(reader: BitReader) -> tuple[Any, ...]:
+    count = reader.read_unsigned(0, MAX_REVOKED_COUNT - 1) + 1
+    revoked, delay_s = (
+        tuple(reader.read_bits(ADDRESS_BITS) for _ in range(count)),
+        reader.read_unsigned(8),
+    )
+    copies = reader.read_bytes(LABEL_SIZE_BYTES * len(list_subsets(revoked)))
+    return revoked, delay_s, copies, reader.read_bytes(SIGNATURE_SIZE_BYTES)
+
+
+def _write_kind(writer: BitWriter, kind: int) -> None:
+    writer.write_unsigned((kind - END) % KIND_CODE_MODULUS if kind < KIND_CODE_MODULUS else kind, 1)
+
+
+def _read_kind(reader: BitReader) -> int:
+    code = reader.read_unsigned(1, KIND_COUNT - 1)
+    return (code + END) % KIND_CODE_MODULUS if code < KIND_CODE_MODULUS else code
 
 
 def _write_cell(writer: BitWriter, network: Network, cell: Cell, context: RecordContext) -> None:
     _write_implied(writer, cell.owner, context.sender, ADDRESS_BITS)
-    writer.write_unsigned((cell.kind - END) % KIND_COUNT, 1)
+    _write_kind(writer, cell.kind)
     _write_stamp(writer, cell.stamp, context.time_ms)
     if cell.kind == MEMBER:
         _write_member(writer, network, cell.value)
+    elif cell.kind == ROSTER:
+        _write_entry(writer, network, cell.value)
+    elif cell.kind == REVOCATION:
+        _write_revocation(writer, cell.value)
     elif cell.kind == END:
         for kind, fields in zip(ROW_KINDS, cell.value, strict=False):
             if writer.write_flag(fields is not None):
@@ -202,10 +276,14 @@ def _write_cell(writer: BitWriter, network: Network, cell: Cell, context: Record
 
 def _read_cell(reader: BitReader, network: Network, context: RecordContext) -> Cell:
     owner = _read_implied(reader, context.sender, ADDRESS_BITS)
-    kind = (reader.read_unsigned(1, KIND_COUNT - 1) + END) % KIND_COUNT
+    kind = _read_kind(reader)
     stamp = _read_stamp(reader, context.time_ms)
     if kind == MEMBER:
         return Cell(owner, kind, stamp, _read_member(reader, network))
+    if kind == ROSTER:
+        return Cell(owner, kind, stamp, _read_entry(reader, network, owner))
+    if kind == REVOCATION:
+        return Cell(owner, kind, stamp, _read_revocation(reader))
     if kind != END:
         return Cell(owner, kind, stamp, read_value(reader, kind))
     cells = [

@@ -29,7 +29,7 @@ def read_replay(log: IncidentLog, present_radios: Sequence[Sighting], timestamp:
         radio = radios[present.name] = Sighting(
             present.address, present.name, present.kind, present.channels
         )
-        radio.display_name = present.display_name
+        radio.display_name, radio.roster_name = present.display_name, present.roster_name
         if fix := fixes.get(radio.address):
             radio.latitude, radio.longitude = fix.latitude, fix.longitude
             radio.fix_at, radio.is_fix_age_minimum = fix.fix_at or fix.seen_at, fix.fix_at is None

@@ -62,7 +62,9 @@ async def export_log(request: web.Request) -> web.Response:
 
     def read_file() -> bytes:
         mirror.incident_log.store.flush()
-        return b"".join(encode_log(LogRange(mirror.incident_log.store, mirror.locator.node_names)))
+        return b"".join(
+            encode_log(LogRange(mirror.incident_log.store, mirror.locator.read_node_names()))
+        )
 
     return web.Response(
         body=await _read_log(read_file),

@@ -139,7 +139,9 @@ export class Composer {
       textContent: `${isTooLong ? "Too long: " : ""}${sizeBytes} of ${MAX_MESSAGE_SIZE_BYTES} bytes`,
     });
     getElement("send").disabled = isTooLong || !text.trim();
-    const radio = this.#radios.find(({ name }) => isSameRecipient(name, recipient));
+    const radio = this.#radios.find(({ name, roster_name }) =>
+      [name, roster_name ?? name].some((each) => isSameRecipient(each, recipient)),
+    );
     const action = urgent ? "Send urgent" : "Send";
     renderText("send", recipient ? `${action} to ${radio?.label ?? recipient}` : action);
     getElement("send").classList.toggle("urgent", urgent);

@@ -7,7 +7,12 @@ import { CONDITIONS, getAgeColour } from "./radios.js";
 const FONT = '11px system-ui, "Segoe UI", Roboto, "Noto Sans", sans-serif';
 const TEXT_COLOUR = "#17232b";
 const REPEATER_COLOUR = "#33505f";
-const CONDITION_COLOURS = { gone: "#b42318", overdue: "#b45309", shutDown: "#5b6b75" };
+const CONDITION_COLOURS = {
+  gone: "#b42318",
+  overdue: "#b45309",
+  shutDown: "#5b6b75",
+  revoked: "#5b6b75",
+};
 const HALO_STYLE = { lineWidth: 3, lineJoin: "round", strokeStyle: "#f8f7f1" };
 const ALARM_COLOUR = "#e00000";
 const ALARM_RADIUS_PX = 15;

@@ -7,7 +7,7 @@ import { CONDITIONS, LOW_BATTERY_PERCENT, createLabelLookup, hasLowBattery } fro
 import { createMatcher } from "./search.js";
 
 const ALARM_ORDER = ["emergency", "urgent_message", undefined];
-const ROLL_CALL_ORDER = ["gone", "overdue", "catchingUp", "unknown", "shutDown"];
+const ROLL_CALL_ORDER = ["gone", "overdue", "catchingUp", "unknown", "shutDown", "revoked"];
 const PERMANENT_SUMMARY_KEYS = new Set(["in contact", "overdue", "gone silent"]);
 const collator = new Intl.Collator(undefined, { numeric: true });
 const compareNames = (a, b) => collator.compare(a.name, b.name);

@@ -10,6 +10,7 @@ export const CONDITIONS = {
   overdue: { label: "Overdue", severity: "warning" },
   gone: { label: "Gone silent", severity: "danger" },
   shutDown: { label: "Shut down", severity: "" },
+  revoked: { label: "Revoked", severity: "" },
   catchingUp: { label: "Catching up", severity: "" },
   unknown: { label: "Unknown", severity: "warning" },
 };
@@ -32,7 +33,9 @@ export function getAgeColour(radio, field) {
 const isLive = (snapshot) => snapshot.connection_error === null && snapshot.silence_s === null;
 
 /** export.py gives the exports the same states. */
-function getCondition({ state, has_shut_down }, isReachable, heardAgeS, overdueThresholdS) {
+function getCondition(radio, isReachable, heardAgeS, overdueThresholdS) {
+  const { state, has_shut_down, is_revoked } = radio;
+  if (is_revoked) return "revoked";
   if (state === "gone") return has_shut_down ? "shutDown" : "gone";
   if (heardAgeS !== null && heardAgeS > overdueThresholdS) return "overdue";
   if (state !== "alive") return "catchingUp";
@@ -65,11 +68,11 @@ export function deriveRadios(snapshot, overdueThresholdS, allAlarms) {
     const condition = getCondition(radio, isReachable, heardAgeS, thresholdS);
     // A repeater does not move, so its position needs no age.
     const isDated = radio.kind === "repeater" || !radio.is_fix_age_minimum;
-    const isRenamed = radio.display_name && radio.display_name !== radio.name;
+    const names = new Set([radio.name, radio.roster_name, radio.display_name].filter(Boolean));
     return {
       ...radio,
       // Any radio can choose any display name, so the provisioned name is always shown.
-      label: isRenamed ? `${radio.name} · ${radio.display_name}` : radio.name,
+      label: [...names].join(" · "),
       heardAgeS,
       fixAgeS: getAge(radio.fix_at, radio.fix_offset_s),
       condition,
@@ -93,7 +96,7 @@ export function filterRadios(radios, query) {
     const numberedKind = `${kind} ${name.match(/\d+/) ?? ""}`; // "repeater 3" finds rpt-03.
     const states = [CONDITIONS[condition].label, radio.state === "gone" && "gone"];
     if (radio.alarm) states.push("alarm", EVENT_KINDS[radio.alarm.kind].label, radio.alarm.text);
-    const texts = [name, display_name, status, conflicting_status, numberedKind];
+    const texts = [name, radio.roster_name, display_name, status, conflicting_status, numberedKind];
     return isMatch([...texts, ...states, ...channels]);
   });
 }

@@ -1,0 +1,135 @@
+"""The roster's part of the node API, and the names by which clients address nodes."""
+
+import re
+from collections.abc import Callable, Sequence
+
+from cellmesh.client import model, requests
+from cellmesh.client.directory import Manifest, resolve_name
+from cellmesh.errors import InputError
+from cellmesh.protocol.interface import MeshNode
+from cellmesh.protocol.provisioning import Member, NodeKind
+from cellmesh.protocol.roster_interface import RosterChange, RosterEntry, RosterNode, RosterView
+from cellmesh.scenario.names import get_lookup_key
+from cellmesh.scenario.roster_values import parse_roster_channels, parse_roster_name
+
+
+class RosterApi:
+    """`manifest` is that of the launch, so it lacks the radios that were added since."""
+
+    def __init__(self, manifest: Manifest, get_node: Callable[[], tuple[MeshNode, int]]) -> None:
+        self._manifest = manifest
+        self._get_node = get_node
+
+    def get_name(self, node: MeshNode, address: int) -> str:
+        """Return the provisioned name. This runs no timer of `node`."""
+        if address < len(self._manifest.node_names):
+            return self._manifest.node_names[address]
+        entries = node.view_roster(0).entries if isinstance(node, RosterNode) else ()
+        names = (each.member.name for each in entries if each.member.address == address)
+        return next(names, f"address-{address}")
+
+    def resolve_address(self, name: str) -> int:
+        if name in self._manifest.node_names:
+            return self._manifest.node_names.index(name)
+        pairs = self._list_names()
+        key = get_lookup_key(resolve_numbered_name("node", name, [each for each, _ in pairs]))
+        addresses = {address for each, address in pairs if get_lookup_key(each) == key}
+        if len(addresses) > 1:
+            raise InputError(
+                f"concurrent roster changes gave {name=} to {len(addresses)} radios; "
+                "use a provisioned name"
+            )
+        return addresses.pop()
+
+    def get_roster(self) -> model.Roster:
+        view = self._view_roster()
+        names = {each.member.address: each.member.name for each in view.entries}
+        return model.Roster(
+            list(map(self.convert_entry, view.entries)),
+            view.key_switch_in_us / 1e6,
+            tuple(names.get(each, f"address-{each}") for each in view.exposed_addresses),
+        )
+
+    def validate_addition(self, name: str) -> None:
+        """Refuse a name other than a new one or a walk-in's, before a radio gets it."""
+        key = get_lookup_key(parse_roster_name(name))
+        node, now_us = self._get_node()
+        if not isinstance(node, RosterNode):
+            raise InputError(f"protocol {self._manifest.protocol!r} has no roster changes")
+        for entry in node.view_roster(now_us).entries:
+            is_named = key in map(get_lookup_key, (entry.member.name, *entry.names))
+            if is_named and (entry.is_on_roster or entry.is_revoked):
+                raise InputError(f"{name=} is or was that of {entry.member.name!r} on the roster")
+
+    def create_change(self, request: requests.RosterRequest) -> RosterChange:
+        key = request.administrator_key
+        if isinstance(request, requests.RevokeRadio):
+            address = self.resolve_address(request.name)
+            return RosterChange(key, address, revoked=(address, *request.revoked_addresses))
+        channels = None if request.channels is None else parse_roster_channels(request.channels)
+        if isinstance(request, requests.AddRadio):
+            identity = request.identity
+            name = self._parse_unused_name(identity.name, identity.address)
+            member = Member(
+                identity.address,
+                name,
+                NodeKind(identity.kind),
+                parse_roster_channels(identity.channels),
+                identity.public_key,
+            )
+            return RosterChange(key, identity.address, member, channels=channels)
+        address = self.resolve_address(request.name)
+        if request.roster_name is None:
+            if channels is None:
+                raise InputError("the change has neither a new name nor channels")
+            return RosterChange(key, address, channels=channels)
+        name = self._parse_unused_name(request.roster_name, address)
+        return RosterChange(key, address, name=name, channels=channels)
+
+    def convert_entry(self, entry: RosterEntry) -> model.RosterEntry:
+        member, names = entry.member, self._manifest.node_names
+        return model.RosterEntry(
+            member.address,
+            names[member.address] if member.address < len(names) else member.name,
+            entry.names[-1] if entry.names else None,
+            member.kind,
+            member.channels,
+            "revoked" if entry.is_revoked else "member" if entry.is_on_roster else "walk_in",
+            entry.is_pending,
+        )
+
+    def _parse_unused_name(self, text: str, address: int) -> str:
+        name = parse_roster_name(text)
+        for other_name, other in self._list_names():
+            if other != address and get_lookup_key(other_name) == get_lookup_key(name):
+                owner_name = self.get_name(self._get_node()[0], other)
+                raise InputError(f"{name=} is or was a name of {owner_name!r}")
+        return name
+
+    def _list_names(self) -> list[tuple[str, int]]:
+        """Return each present and former name, with its address."""
+        pairs = [(name, address) for address, name in enumerate(self._manifest.node_names)]
+        for member, names, *_ in self._view_roster().entries:
+            is_added = member.address >= len(self._manifest.node_names)
+            pairs += ((name, member.address) for name in (*[member.name] * is_added, *names))
+        return pairs
+
+    def _view_roster(self) -> RosterView:
+        node, now_us = self._get_node()
+        if isinstance(node, RosterNode):
+            return node.view_roster(now_us)
+        members = (owner.member for owner in node.list_owners(now_us))
+        return RosterView([RosterEntry(each, (), True, False, False) for each in members], 0, ())
+
+
+def resolve_numbered_name(noun: str, name: str, known_names: Sequence[str]) -> str:
+    """An error suggests no name with another number, such as crew02-1 for "crew 1"."""
+    if name in known_names:
+        return name
+    numbers = list_numbers(name)
+    candidates = [each for each in known_names if list_numbers(each)[: len(numbers)] == numbers]
+    return resolve_name(noun, name, candidates)
+
+
+def list_numbers(name: str) -> list[int]:
+    return list(map(int, re.findall(r"\d+", name)))
