@@ -102,7 +102,7 @@ def report_outcomes(
     "--fire-day",
     "is_fire_day",
     is_flag=True,
-    help="Add urgent messages, confirmed orders and emergencies.",
+    help="Add urgent messages, confirmed orders, emergencies and places.",
 )
 @click.option("--roster", "has_roster_changes", is_flag=True, help="Add roster changes.")
 @click.option("--reduce", "should_reduce", is_flag=True, help="Minimize each failure's faults.")

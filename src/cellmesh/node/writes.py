@@ -3,6 +3,7 @@
 import msgspec
 
 from cellmesh.protocol.roster_interface import RosterChange
+from cellmesh.protocol.places import PlaceValue
 
 
 class _Write(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -31,6 +32,11 @@ class EmergencyWrite(_Write, frozen=True):
     text: str | None  # None clears the emergency.
 
 
+class PlaceWrite(_Write, frozen=True):
+    index: int  # In `PLACE_KINDS`.
+    place: PlaceValue | None  # None deletes the place.
+
+
 class MessageSend(_Write, frozen=True):
     recipient: str  # "#channel" or a node's name.
     text: str
@@ -42,5 +48,7 @@ class RosterWrite(_Write, frozen=True):
     change: RosterChange
 
 
-CellWrite = PositionWrite | TelemetryWrite | StatusWrite | DisplayNameWrite | EmergencyWrite
+CellWrite = (
+    PositionWrite | TelemetryWrite | StatusWrite | DisplayNameWrite | EmergencyWrite | PlaceWrite
+)
 Write = CellWrite | MessageSend | RosterWrite

@@ -19,6 +19,7 @@ from typing import Any
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.clock import WALL_MARGIN_US, MeshClock
+from cellmesh.protocol.core.columns import iterate_column
 from cellmesh.protocol.core.confirmations import ConfirmedSets
 from cellmesh.protocol.core.directory import BodyCodec, Directory
 from cellmesh.protocol.core.gaps import GapPolicy, MissingMessages
@@ -77,7 +78,7 @@ class NodeState:
         self.store = store = RecordStore(context)
         self.directory = directory = Directory(context)
         self._owner = Owner(context, clock, store)
-        for cell in filter(None, store.cells[MEMBER]):
+        for cell in iterate_column(store.cells[MEMBER]):
             directory.add_member(cell)
         self.roster = Roster(context, clock, store, directory, catch_up_us)
         self.presence = Presence(context, clock, store, directory, catch_up_us)
@@ -212,8 +213,8 @@ class NodeState:
             is_isolated = now_us > max(0, self._contact_us) + self.presence.catch_up_us
             return self.presence.view_owner(member, is_isolated, now_us)
         views = {
-            CellKind(kind): view_cell(context, self.store, context.address, kind, now_us)
-            for kind in CLIENT_KINDS
+            kind: view_cell(context, self.store, context.address, kind, now_us)
+            for kind in self.store.list_client_kinds(context.address)
         }
         cells = {kind: view for kind, view in views.items() if view}
         name = self.directory.get_roster_name(context.address)

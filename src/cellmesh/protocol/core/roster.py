@@ -11,6 +11,7 @@ import msgspec
 
 from cellmesh.protocol.context import SECOND_US, NodeContext
 from cellmesh.protocol.core.clock import MILLISECOND_US, MeshClock
+from cellmesh.protocol.core.columns import iterate_column
 from cellmesh.protocol.core.directory import Directory
 from cellmesh.protocol.core.records import (
     REVOCATION,
@@ -69,7 +70,7 @@ class Roster:
         self._pending_keys: list[Key] = context.load_record(PENDING_KEY, [], list[tuple[int, int]])
         self.revocations: list[Revocation] = []  # In order.
         for kind in SIGNED_KINDS:
-            for cell in filter(None, store.cells[kind]):
+            for cell in iterate_column(store.cells[kind]):
                 self._apply_cell(cell)
 
     def sign_change(self, change: RosterChange, now_us: int) -> Cell:

@@ -18,8 +18,6 @@ from cellmesh.protocol.core.records import (
     MAX_LINK_COUNT,
     MEMBER,
     POSITION,
-    REVOCATION,
-    ROSTER,
     ROW_KINDS,
     SECOND_MS,
     SESSION_ID_BITS,
@@ -33,18 +31,14 @@ from cellmesh.protocol.core.records import (
     get_chain_id,
 )
 from cellmesh.protocol.core.rows import TICK_MS
-from cellmesh.protocol.key_tree import LABEL_SIZE_BYTES, list_subsets
 from cellmesh.protocol.provisioning import ADDRESS_BITS, KEY_SIZE_BYTES, Network, NodeKind
-from cellmesh.protocol.roster_interface import MAX_NAME_COUNT, MAX_REVOKED_COUNT
-from cellmesh.protocol.signatures import SIGNATURE_SIZE_BYTES
-from cellmesh.protocol.text import compress_text, decompress_text
 from cellmesh.protocol.values import (
     MAX_DISPLAY_NAME_SIZE_BYTES,
     MAX_EMERGENCY_SIZE_BYTES,
-    MAX_MESSAGE_SIZE_BYTES,
     MAX_STATUS_SIZE_BYTES,
     MAX_TEMPERATURE_C,
     MIN_TEMPERATURE_C,
+    PLACE_KINDS,
     MessageId,
     pack_emergency,
     pack_telemetry,
@@ -52,16 +46,18 @@ from cellmesh.protocol.values import (
     unpack_telemetry,
 )
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
+from cellmesh.protocol.wire.place_codec import read_place, write_place
+from cellmesh.protocol.wire.roster_codec import MEMBERSHIP_KINDS, read_membership, write_membership
+from cellmesh.protocol.wire.text_codec import read_text, write_text
 
+ROTATED_KIND_COUNT = 10  # Their codes start at `END`, so that it has the shortest.
 COORDINATE_ORDER = 9
 TYPICAL_TEMPERATURE_C = 22
-NODE_KINDS = tuple(kind.value for kind in NodeKind)
 HASHED_CODE_BITS = 33
 MAX_STAMP_CODE = 1 << 50  # Of a folded difference in milliseconds.
 STAMP_ORDER = 3
 ABSOLUTE_STAMP_ORDER = 32
 NUMBER_ORDER = 2
-KIND_CODE_MODULUS = 10
 
 
 class RecordContext(NamedTuple):
@@ -114,18 +110,16 @@ def _read_stamp(reader: BitReader, near_ms: int, unit_ms: int = SECOND_MS) -> in
     return count * unit_ms + reader.read_bits(unit_ms.bit_length() * reader.read_flag())
 
 
-def _write_text(writer: BitWriter, text: str) -> None:
-    writer.write_sized_bytes(compress_text(text))
+def _write_kind(writer: BitWriter, kind: int) -> None:
+    is_rotated = kind < ROTATED_KIND_COUNT
+    writer.write_unsigned((kind - END) % ROTATED_KIND_COUNT if is_rotated else kind, 1)
 
 
-def _read_text(reader: BitReader, max_size_bytes: int = MAX_MESSAGE_SIZE_BYTES) -> str:
-    try:
-        text = decompress_text(reader.read_sized_bytes())
-    except ValueError as error:
-        raise MalformedFrameError(f"invalid text: {error}") from error
-    if len(text.encode()) > max_size_bytes:
-        raise MalformedFrameError(f"text exceeds max_size_bytes={max_size_bytes}")
-    return text
+def _read_kind(reader: BitReader) -> int:
+    code = reader.read_unsigned(1, PLACE_KINDS[-1])
+    if KIND_COUNT <= code < PLACE_KINDS.start:
+        raise MalformedFrameError(f"no cell has kind={code}")
+    return (code + END) % ROTATED_KIND_COUNT if code < ROTATED_KIND_COUNT else code
 
 
 def write_value(writer: BitWriter, kind: int, value: Any) -> None:
@@ -140,9 +134,9 @@ def write_value(writer: BitWriter, kind: int, value: Any) -> None:
         writer.write_bits(value, SESSION_ID_BITS)
     elif kind == EMERGENCY:
         if writer.write_flag(bool(value)):
-            _write_text(writer, unpack_emergency(value) or "")
+            write_text(writer, unpack_emergency(value) or "")
     elif kind != LOSS:
-        _write_text(writer, value)
+        write_text(writer, value)
 
 
 def read_value(reader: BitReader, kind: int) -> Any:
@@ -157,113 +151,21 @@ def read_value(reader: BitReader, kind: int) -> Any:
     if kind in (FORK, LOSS):
         return reader.read_bits(SESSION_ID_BITS) if kind == FORK else None
     if kind == EMERGENCY:
-        text = _read_text(reader, MAX_EMERGENCY_SIZE_BYTES) if reader.read_flag() else None
+        text = read_text(reader, MAX_EMERGENCY_SIZE_BYTES) if reader.read_flag() else None
         return pack_emergency(text)
-    return _read_text(
+    return read_text(
         reader, MAX_DISPLAY_NAME_SIZE_BYTES if kind == IDENTITY else MAX_STATUS_SIZE_BYTES
     )
-
-
-def _write_member(writer: BitWriter, network: Network, value: Any) -> None:
-    name, kind, channels, public_key = value
-    _write_identity(writer, name, kind, public_key)
-    _write_channels(writer, network, channels)
-
-
-def _write_identity(writer: BitWriter, name: str, kind: str, public_key: bytes) -> None:
-    _write_text(writer, name)
-    writer.write_unsigned(NODE_KINDS.index(kind))
-    writer.write_bytes(public_key)
-
-
-def _write_channels(writer: BitWriter, network: Network, channels: tuple[str, ...]) -> None:
-    roster_channels = list_roster_channels(network)
-    writer.write_unsigned(len(channels), 2)
-    for channel in channels:
-        if writer.write_flag(channel in roster_channels):
-            writer.write_unsigned(roster_channels.index(channel), 2)
-        else:
-            _write_text(writer, channel)
-
-
-def _read_member(reader: BitReader, network: Network) -> tuple[Any, ...]:
-    name, kind, public_key = _read_identity(reader)
-    return name, kind, _read_channels(reader, network), public_key
-
-
-def _read_identity(reader: BitReader) -> tuple[str, str, bytes]:
-    name, kind = _read_text(reader), NODE_KINDS[reader.read_unsigned(0, len(NODE_KINDS) - 1)]
-    return name, kind, reader.read_bytes(KEY_SIZE_BYTES)
-
-
-def _read_channels(reader: BitReader, network: Network) -> tuple[str, ...]:
-    roster_channels = list_roster_channels(network)
-    return tuple(
-        roster_channels[reader.read_unsigned(2, len(roster_channels) - 1)]
-        if reader.read_flag()
-        else _read_text(reader)
-        for _ in range(reader.read_unsigned(2))
-    )
-
-
-def _write_entry(writer: BitWriter, network: Network, value: Any) -> None:
-    names, channels, identity, signature = value
-    writer.write_unsigned(len(names))
-    for name in names:
-        _write_text(writer, name)
-    _write_channels(writer, network, channels)
-    if identity is not None:
-        _write_identity(writer, *identity)
-    writer.write_bytes(signature)
-
-
-def _read_entry(reader: BitReader, network: Network, owner: int) -> tuple[Any, ...]:
-    return (
-        tuple(_read_text(reader) for _ in range(reader.read_unsigned(0, MAX_NAME_COUNT))),
-        _read_channels(reader, network),
-        None if owner in network.roster else _read_identity(reader),
-        reader.read_bytes(SIGNATURE_SIZE_BYTES),
-    )
-
-
-def _write_revocation(writer: BitWriter, value: Any) -> None:
-    revoked, delay_s, copies, signature = value
-    writer.write_unsigned(len(revoked) - 1)
-    for address in revoked:
-        writer.write_bits(address, ADDRESS_BITS)
-    writer.write_unsigned(delay_s, 8)
-    writer.write_bytes(copies + signature)
-
-
-def _read_revocation(reader: BitReader) -> tuple[Any, ...]:
-    count = reader.read_unsigned(0, MAX_REVOKED_COUNT - 1) + 1
-    revoked, delay_s = (
-        tuple(reader.read_bits(ADDRESS_BITS) for _ in range(count)),
-        reader.read_unsigned(8),
-    )
-    copies = reader.read_bytes(LABEL_SIZE_BYTES * len(list_subsets(revoked)))
-    return revoked, delay_s, copies, reader.read_bytes(SIGNATURE_SIZE_BYTES)
-
-
-def _write_kind(writer: BitWriter, kind: int) -> None:
-    writer.write_unsigned((kind - END) % KIND_CODE_MODULUS if kind < KIND_CODE_MODULUS else kind, 1)
-
-
-def _read_kind(reader: BitReader) -> int:
-    code = reader.read_unsigned(1, KIND_COUNT - 1)
-    return (code + END) % KIND_CODE_MODULUS if code < KIND_CODE_MODULUS else code
 
 
 def _write_cell(writer: BitWriter, network: Network, cell: Cell, context: RecordContext) -> None:
     _write_implied(writer, cell.owner, context.sender, ADDRESS_BITS)
     _write_kind(writer, cell.kind)
     _write_stamp(writer, cell.stamp, context.time_ms)
-    if cell.kind == MEMBER:
-        _write_member(writer, network, cell.value)
-    elif cell.kind == ROSTER:
-        _write_entry(writer, network, cell.value)
-    elif cell.kind == REVOCATION:
-        _write_revocation(writer, cell.value)
+    if cell.kind in MEMBERSHIP_KINDS:
+        write_membership(writer, network, cell)
+    elif cell.kind in PLACE_KINDS:
+        write_place(writer, network, cell.value)
     elif cell.kind == END:
         for kind, fields in zip(ROW_KINDS, cell.value, strict=False):
             if writer.write_flag(fields is not None):
@@ -278,12 +180,10 @@ def _read_cell(reader: BitReader, network: Network, context: RecordContext) -> C
     owner = _read_implied(reader, context.sender, ADDRESS_BITS)
     kind = _read_kind(reader)
     stamp = _read_stamp(reader, context.time_ms)
-    if kind == MEMBER:
-        return Cell(owner, kind, stamp, _read_member(reader, network))
-    if kind == ROSTER:
-        return Cell(owner, kind, stamp, _read_entry(reader, network, owner))
-    if kind == REVOCATION:
-        return Cell(owner, kind, stamp, _read_revocation(reader))
+    if kind in MEMBERSHIP_KINDS:
+        return Cell(owner, kind, stamp, read_membership(reader, network, owner, kind))
+    if kind in PLACE_KINDS:
+        return Cell(owner, kind, stamp, read_place(reader, network))
     if kind != END:
         return Cell(owner, kind, stamp, read_value(reader, kind))
     cells = [
