@@ -34,8 +34,8 @@ from cellmesh.live.cursors import count_read_entries
 from cellmesh.live.messages import WriteId
 from cellmesh.live.node_driver import NodeDriver
 from cellmesh.live.node_store import NodeStore
-from cellmesh.live.roster_api import RosterApi, list_numbers, resolve_numbered_name
 from cellmesh.live.places import PlaceEditor
+from cellmesh.live.roster_api import RosterApi, list_numbers, resolve_numbered_name
 from cellmesh.live.subscriptions import Subscriber
 from cellmesh.node import writes
 from cellmesh.node.host import NodeUnavailableError, WriteResult

@@ -2,8 +2,8 @@
 
 import msgspec
 
-from cellmesh.protocol.roster_interface import RosterChange
 from cellmesh.protocol.places import PlaceValue
+from cellmesh.protocol.roster_interface import RosterChange
 
 
 class _Write(msgspec.Struct, frozen=True, array_like=True, tag=True):

@@ -6,8 +6,8 @@ from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import IDENTITY, STATUS, TELEMETRY
 from cellmesh.protocol.effects import Effects, ShutdownCompleted
 from cellmesh.protocol.interface import BootContext, ConfirmationView, OwnerView, WriteState
-from cellmesh.protocol.roster_interface import RosterChange, RosterEntry, RosterView
 from cellmesh.protocol.places import PlaceValue, pack_place
+from cellmesh.protocol.roster_interface import RosterChange, RosterEntry, RosterView
 from cellmesh.protocol.sync.engine import Gossip
 from cellmesh.protocol.values import (
     MAX_DISPLAY_NAME_SIZE_BYTES,

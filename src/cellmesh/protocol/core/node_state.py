@@ -55,7 +55,7 @@ from cellmesh.protocol.effects import SessionStarted
 from cellmesh.protocol.interface import ConfirmationView, OwnerState, OwnerView, WriteState
 from cellmesh.protocol.provisioning import Member, NodeKind
 from cellmesh.protocol.roster_interface import RosterChange, RosterEntry
-from cellmesh.protocol.values import CellCopy, CellKind, MessageId
+from cellmesh.protocol.values import CellCopy, MessageId
 
 RECORD_FORMAT_KEY = "format"
 RECORD_FORMAT_VERSION = 7

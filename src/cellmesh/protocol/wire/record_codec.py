@@ -5,7 +5,6 @@ from typing import Any, NamedTuple
 from cellmesh.protocol.core.recipients import (
     FIRST_CHANNEL_CODE,
     FIRST_HASHED_CODE,
-    list_roster_channels,
 )
 from cellmesh.protocol.core.records import (
     CHAIN_ID_BITS,
@@ -16,7 +15,6 @@ from cellmesh.protocol.core.records import (
     KIND_COUNT,
     LOSS,
     MAX_LINK_COUNT,
-    MEMBER,
     POSITION,
     ROW_KINDS,
     SECOND_MS,
@@ -31,7 +29,7 @@ from cellmesh.protocol.core.records import (
     get_chain_id,
 )
 from cellmesh.protocol.core.rows import TICK_MS
-from cellmesh.protocol.provisioning import ADDRESS_BITS, KEY_SIZE_BYTES, Network, NodeKind
+from cellmesh.protocol.provisioning import ADDRESS_BITS, Network
 from cellmesh.protocol.values import (
     MAX_DISPLAY_NAME_SIZE_BYTES,
     MAX_EMERGENCY_SIZE_BYTES,

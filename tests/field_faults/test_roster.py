@@ -1,0 +1,223 @@
+"""Roster changes through faults, judged from outside the nodes."""
+
+import pytest
+
+from cellmesh.node.writes import RosterWrite, StatusWrite
+from cellmesh.protocol.core.records import REVOCATION, ROSTER
+from cellmesh.protocol.core.roster import Roster
+from cellmesh.protocol.effects import MessageDelivered
+from cellmesh.protocol.interface import OwnerState, WriteState
+from cellmesh.protocol.roster_interface import RosterChange
+from cellmesh.protocol.values import CellKind, WriteRefusedError
+from cellmesh.protocol.wire.envelope import has_clock_header, open_frame
+from cellmesh.scenario.generator import GeneratorSettings, Shape, generate_scenario
+from tests.field_faults.test_fire_day import restart_node
+from tests.support.valley import start_valley
+
+SWITCH_TIMEOUT_S = 310
+
+
+def change_roster(mesh, action, name, value=None, writer="ana"):
+    mesh.apply_action(f"roster_{action}", [writer, name], value)
+    mesh.advance(0.1)
+
+
+def list_texts(mesh, name):
+    events = (entry.event for entry in mesh.read_inbox(name))
+    return [event.text if isinstance(event, MessageDelivered) else event for event in events]
+
+
+def view_roster(mesh, name):
+    return mesh.get_node(name).view_roster(mesh._read_monotonic_us(name))
+
+
+def wait_for_text(mesh, name, text, timeout_s=300):
+    mesh.wait_until(lambda: text in list_texts(mesh, name), timeout_s)
+
+
+def ignore_revocations(mesh, name):
+    """Make the running node a stolen radio with other firmware, which keeps transmitting."""
+    mesh.get_node(name)._state.roster.merge_cell = lambda *arguments: False
+
+
+def test_changes_stay_in_force_while_the_administrator_is_off(start_mesh):
+    mesh = start_mesh(walk_in_names=("dev",), duration_s=2000)
+    change_roster(mesh, "add", "dev")
+    change_roster(mesh, "name", "ben", "Ben Ortiz")
+    change_roster(mesh, "channels", "ben", "#all #task-force")
+    mesh.wait_until(lambda: not any(e.is_pending for e in view_roster(mesh, "ana").entries), 120)
+    mesh.apply_action("crash", ["ana"])
+    mesh.advance(1000)
+    restart_node(mesh, "cho", "wipe")
+    mesh.wait_until(lambda: mesh.get_owner("cho", "dev"), 200)
+    mesh.wait_until(lambda: mesh.get_owner("cho", "ben").roster_name == "Ben Ortiz", 200)
+    mesh.send_message("cho", "#task-force", "assemble")
+    mesh.send_message("cho", "dev", "welcome")  # Encrypted for a radio that has never run.
+    mesh.apply_action("start", ["dev"])
+    wait_for_text(mesh, "ben", "assemble")
+    wait_for_text(mesh, "dev", "welcome")
+    assert mesh.finish().violations == []
+
+
+def test_sender_with_an_older_roster_skips_no_message_of_a_new_channel(start_mesh):
+    mesh = start_mesh()
+    change_roster(mesh, "channels", "ana", "#crew")
+    mesh.wait_until(lambda: mesh.get_owner("cho", "ana").member.channels == ("#crew",), 120)
+    mesh.apply_action("partition", ["ben"])
+    change_roster(mesh, "channels", "ben", "#all #crew", writer="ben")
+    mesh.send_message("cho", "#crew", "first")
+    second_id = mesh.send_message("cho", "ben", "second")
+    second = mesh.get_node("cho")._state.store.get_record(second_id)
+    assert second.skip_count == 1
+    mesh.get_node("ben")._state.merge_record(second, -1, mesh._read_monotonic_us("ben"))
+    mesh.advance(20)
+    assert list_texts(mesh, "ben") == []
+    mesh.apply_action("heal")
+    wait_for_text(mesh, "ben", "second")
+    assert list_texts(mesh, "ben") == ["first", "second"]
+
+
+def test_new_member_gets_the_channels_earlier_messages_once_and_a_former_one_none(start_mesh):
+    mesh = start_mesh()
+    change_roster(mesh, "channels", "ana", "#crew")
+    mesh.send_message("ana", "#crew", "earlier")
+    mesh.send_message("ana", "#all", "later")
+    wait_for_text(mesh, "ben", "later")
+    change_roster(mesh, "channels", "ben", "#crew")
+    wait_for_text(mesh, "ben", "earlier")
+    restart_node(mesh, "ben")
+    mesh.send_message("ana", "#all", "not for ben")
+    assert mesh.finish().violations == []
+    inbox = [(entry.event.text, entry.event.is_late) for entry in mesh.read_inbox("ben")]
+    assert inbox == [("later", False), ("earlier", True)]
+
+
+def test_revoked_radio_is_refused_at_once_and_reads_nothing_after_the_switch(start_mesh):
+    mesh = start_mesh(duration_s=1500)
+    ignore_revocations(mesh, "cho")
+    pending_id = mesh.send_message("ana", "#all", "evacuate", confirm=True)
+    change_roster(mesh, "revoke", "cho")
+    mesh.wait_until(lambda: mesh.get_owner("ben", "cho").is_revoked, 60)
+    assert mesh.get_owner("ben", "cho").state is OwnerState.GONE
+    mesh.send_message("cho", "#all", "forged order")
+    mesh.write_cell("cho", StatusWrite("forged status"))
+    with pytest.raises(WriteRefusedError, match="'cho' is revoked"):
+        mesh.send_message("ben", "cho", "hello")
+    mesh.wait_until(lambda: not view_roster(mesh, "ben").key_switch_in_us, SWITCH_TIMEOUT_S)
+    mesh.advance(2)
+    frames = mesh.capture_frames()
+    mesh.send_message("ana", "#all", "secret")
+    wait_for_text(mesh, "ben", "secret", 60)
+    assert mesh.get_message_state(pending_id) is WriteState.DELIVERED
+    assert mesh.finish().violations == []
+    assert list_texts(mesh, "ben") == ["evacuate", "secret"]
+    assert "secret" not in list_texts(mesh, "cho")
+    assert mesh.read_cell("ben", "cho", CellKind.STATUS) is None
+    old_key = mesh.provisionings[0].network.key
+    announcement_key = mesh.get_node("ana")._gossip._framer.keys.announcement_key
+    turns = [each.payload for each in frames if each.sender == mesh.get_index("ridge")]
+    assert any(map(has_clock_header, turns))
+    assert not any(open_frame(old_key, payload, 0) for payload in turns)
+    announcement_count = sum(bool(open_frame(announcement_key, each, 0)) for each in turns)
+    assert 0 < announcement_count < len(turns) / 2
+
+
+@pytest.mark.parametrize("disk_actions", [(), ("wipe",)])
+@pytest.mark.parametrize("is_clock_unset", [False, True])
+def test_radio_that_missed_two_revocations_rejoins(disk_actions, is_clock_unset, start_mesh):
+    mesh = start_mesh(("ana", "ben", "cho", "dev"), duration_s=1800)
+    mesh.send_message("ana", "ben", "before")
+    wait_for_text(mesh, "ben", "before")
+    for action in (*["clock_unset"] * is_clock_unset, "crash", *disk_actions):
+        mesh.apply_action(action, ["ben"])
+    for name in ("cho", "dev"):
+        change_roster(mesh, "revoke", name)
+        mesh.advance(SWITCH_TIMEOUT_S)
+    mesh.send_message("ana", "ben", "meanwhile")
+    mesh.apply_action("start", ["ben"])
+    mesh.send_message("ben", "ana", "back")
+    wait_for_text(mesh, "ben", "meanwhile")
+    wait_for_text(mesh, "ana", "back")
+    assert mesh.finish().violations == []
+    assert list_texts(mesh, "ben") == ["before", "meanwhile"]
+
+
+def test_concurrent_revocations_both_hold_and_the_exposed_key_is_reported(start_mesh):
+    mesh = start_mesh(("ana", "ben", "cho", "dev", "eve"), duration_s=2200)
+    mesh.apply_action("partition", ["ben", "eve"])
+    change_roster(mesh, "revoke", "cho")
+    mesh.advance(5)
+    change_roster(mesh, "revoke", "dev", writer="ben")
+    mesh.advance(SWITCH_TIMEOUT_S)
+    mesh.apply_action("heal")
+    exposed = (mesh.get_index("cho"),)
+    mesh.wait_until(lambda: view_roster(mesh, "eve").exposed_addresses == exposed, 300)
+    mesh.wait_until(lambda: view_roster(mesh, "ana").exposed_addresses == exposed, 300)
+    change_roster(mesh, "revoke", "cho")
+    mesh.wait_until(lambda: not view_roster(mesh, "eve").exposed_addresses, 300)
+    mesh.advance(SWITCH_TIMEOUT_S)
+    mesh.send_message("eve", "ana", "one mesh")
+    wait_for_text(mesh, "ana", "one mesh")
+    assert mesh.finish().violations == []
+
+
+def test_key_crosses_a_chain_of_radios_that_was_cut_off():
+    settings = GeneratorSettings(6, Shape.NO_REPEATERS, messages_per_hour=0, duration_s=2400)
+    mesh = start_valley(generate_scenario(settings))
+    mesh.apply_action("partition", [0, 1])
+    mesh.apply_action("roster_revoke", [0, 1])
+    mesh.advance(SWITCH_TIMEOUT_S)
+    mesh.apply_action("heal")
+    mesh.wait_until(lambda: all(mesh.get_owner(i, 1).is_revoked for i in range(2, 6)), 600)
+
+
+def test_change_needs_the_administrators_signature(start_mesh):
+    mesh = start_mesh()
+    with pytest.raises(WriteRefusedError, match="administrator_key is not that of this mesh"):
+        mesh._complete_write("ana", RosterWrite(RosterChange(bytes(32), 2, revoked=(2,))))
+    mesh.apply_action("partition", ["ana"])
+    change_roster(mesh, "name", "ben", "Ben")
+    change_roster(mesh, "revoke", "cho")
+    cells, ridge = mesh.get_node("ana")._state.store.cells, mesh.get_node("ridge")._state
+    entry, revocation = cells[ROSTER][2], cells[REVOCATION][3]
+    for altered in (
+        entry._replace(owner=1),
+        entry._replace(stamp=entry.stamp + 1),
+        entry._replace(value=(("Eve",), *entry.value[1:])),
+        revocation._replace(value=((1,), *revocation.value[1:])),
+    ):
+        assert not ridge.merge_record(altered, -1, 0)
+    assert ridge.merge_record(entry, -1, 0)
+
+
+def test_checker_finds_a_node_that_accepts_a_revoked_radio(start_mesh):
+    mesh = start_mesh()
+    ignore_revocations(mesh, "cho")
+    mesh.get_node("ben")._gossip._framer._revoked_addresses = set()
+    change_roster(mesh, "revoke", "cho")
+    mesh.wait_until(lambda: mesh.get_owner("ben", "cho").is_revoked, 60)
+    mesh.get_node("ben")._state.directory.revoked_addresses = set()
+    mesh.send_message("cho", "ben", "forged")
+    violations = mesh.finish().violations
+    assert {(each.kind, each.node) for each in violations} == {("revoked_radio_accepted", "ben")}
+    assert {each.detail.partition(",")[0] for each in violations} >= {
+        "a frame is accepted",
+        "a message is delivered",
+    }
+
+
+def test_checker_finds_an_entry_that_nobody_signed(start_mesh, monkeypatch):
+    mesh = start_mesh()
+    monkeypatch.setattr(Roster, "_build_entry", lambda *_: ((), ("#other",), None))
+    change_roster(mesh, "channels", "ben", "#crew")
+    assert {each.kind for each in mesh.finish().violations} == {"unsigned_roster_change"}
+
+
+def test_checker_finds_a_delivery_on_a_former_channel(start_mesh):
+    mesh = start_mesh()
+    inbox = mesh.get_node("ben")._state._inbox
+    inbox.recipient_names = dict(inbox.recipient_names)
+    change_roster(mesh, "channels", "ben", "#crew")
+    mesh.wait_until(lambda: mesh.get_owner("ben", "ben").member.channels == ("#crew",), 120)
+    mesh.send_message("ana", "#all", "not for ben")
+    assert {each.kind for each in mesh.finish().violations} == {"message_misdelivered"}
