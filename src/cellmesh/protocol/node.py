@@ -74,8 +74,11 @@ class CellNode:
         except MalformedFrameError:
             is_accepted = False
         self.rejected_frame_count += not is_accepted
-        # A new clock moves all slots. A refused frame can announce a record.
-        if not (is_accepted or self._clock.offset_us != offset_us or self._context.needs_sync()):
+        # A new clock moves all slots. A refused frame can bring a network key, or call for one.
+        has_key_change = (
+            self._context.needs_sync() or self._gossip.key_request_us < self.next_deadline_us
+        )
+        if not (is_accepted or self._clock.offset_us != offset_us or has_key_change):
             return False
         reaction_us = arrival_us + self.reaction_delay_us
         earliest_us = min(self.next_deadline_us, reaction_us)

@@ -1,8 +1,8 @@
 """How a node that has missed a revocation gets the network key.
 
-Its frames are refused, and prompt an announcement: the revocation in force, in fragments, under a
-key that every radio has. An announcement gives its receiver no clock, evidence or other record.
-A revoked radio can prompt them at will, so both ways to answer have a bounded rate.
+Its refused frames, or its request, prompt an announcement: the revocation in force, in fragments,
+under a key that every radio has. That gives its receiver no clock, evidence or other record.
+A revoked radio can prompt announcements at will, so both ways to answer have a bounded rate.
 """
 
 import math
@@ -15,8 +15,9 @@ from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.frame_keys import open_with_keys
 from cellmesh.protocol.sync.framing import PAST_SLOT_COUNT, Framer, OutgoingFrame
+from cellmesh.protocol.sync.key_requests import KeyRequester
 from cellmesh.protocol.sync.offers import DOUBLING_ROUNDS
-from cellmesh.protocol.wire.envelope import has_clock_header, open_frame
+from cellmesh.protocol.wire.envelope import Header, has_clock_header, open_frame
 from cellmesh.protocol.wire.frame_codec import decode_items
 from cellmesh.protocol.wire.frames import Fragment, Update
 
@@ -45,28 +46,27 @@ class KeyAnnouncer:
         self._refused_us = self._wait_start_us = DISTANT_PAST_US
         self._wait_laps = MIN_WINDOW_WAIT_LAPS
         self.window_due_us = NEVER_US
+        self.requester = KeyRequester(context, grid, framer.keys.announcement_key)
 
     def receive_refused_frame(self, payload: bytes, request_us: int, now_us: int) -> None:
         """Take a frame that `Framer` has refused. Raises MalformedFrameError."""
         keys, mesh_us = self._framer.keys, request_us + self._state.clock.offset_us
-        has_clock = has_clock_header(payload)
+        has_clock, (retired_keys, accepted_keys) = (
+            has_clock_header(payload),
+            keys.split_keys(mesh_us),
+        )
         if has_clock and (opened := open_frame(keys.announcement_key, payload, 0)):
-            (_, sender, session_id, slot), body = opened
-            origin = self._framer.create_origin(sender, session_id, slot)
-            if not origin.is_turn:
-                self._end_window_answer(now_us)
-            for item in decode_items(self._context.network, origin, body):
-                if isinstance(item, Update) and isinstance(item.content, Fragment):
-                    self._merge_fragment(item.content, now_us)
+            if opened[1]:
+                self._receive_announcement(*opened, now_us)
+                return
+            self.requester.note_request(now_us)
+        elif has_clock and open_with_keys(accepted_keys, payload, 0):
             return
-        retired_keys, accepted_keys = keys.split_keys(mesh_us)
+        elif not self._state.clock.is_set:
+            self.requester.note_unopened_frame(payload, request_us, now_us)
         min_slot = self._grid.find_next_slot(mesh_us) - PAST_SLOT_COUNT
         # A short header also fails on another clock. With the clock, only the key can differ.
-        if retired_keys and (
-            not open_with_keys(accepted_keys, payload, min_slot)
-            if has_clock
-            else open_with_keys(retired_keys, payload, min_slot)
-        ):
+        if retired_keys and (has_clock or open_with_keys(retired_keys, payload, min_slot)):
             self._note_other_key(now_us)
 
     def claim_turn(self, relay_count: int, now_us: int) -> bool:
@@ -96,6 +96,15 @@ class KeyAnnouncer:
         if kind is SlotKind.WINDOW and not self._offsets[kind]:
             self._end_window_answer(now_us)
         return frame._replace(is_announcement=True)
+
+    def _receive_announcement(self, header: Header, body: bytes, now_us: int) -> None:
+        origin = self._framer.create_origin(header.sender, header.session_id, header.slot)
+        self.requester.postpone_request(now_us)
+        if not origin.is_turn:
+            self._end_window_answer(now_us)
+        for item in decode_items(self._context.network, origin, body):
+            if isinstance(item, Update) and isinstance(item.content, Fragment):
+                self._merge_fragment(item.content, now_us)
 
     def _note_other_key(self, now_us: int) -> None:
         grid, self._is_turn_due = self._grid, True

@@ -110,12 +110,16 @@ class Gossip:
         self._review_us = round(listen_us * context.rng.uniform(1, 2))
         self._listen_us, self._has_free_window = self._review_us, False
 
+    @property
+    def key_request_us(self) -> int:
+        return NEVER_US if self._clock.is_set else self._announcer.requester.due_us
+
     def plan_slots(self, earliest_us: int, now_us: int) -> int:
         """Choose slots that start at or after `earliest_us`; return the time of the next timer."""
         grid, slots, offset_us = self.grid, self._slots, self._clock.offset_us
         self._records.spread_changes(now_us)
         if not self._clock.is_set:
-            return self._review_us
+            return min(self._review_us, self.key_request_us)
         first_slot = max(grid.find_next_slot(earliest_us + offset_us), self._last_slot + 1)
         if Activity.REPORT not in slots:
             slots[Activity.REPORT] = self.uplink.find_report_slot(first_slot)
@@ -161,6 +165,8 @@ class Gossip:
                 del self._slots[activity]
                 if slot > self._last_slot and mesh_us <= grid.get_deadline_us(slot):
                     self._use_slot(activity, slot, now_us)
+        if now_us >= self.key_request_us:
+            self._request_key(now_us)
         if self._context.effects.transmission is not None:
             return  # A sync would delay it.
         if now_us >= self._sense_us:
@@ -194,6 +200,15 @@ class Gossip:
                 self._dispatcher.needs_review, self._review_us = False, now_us
         state.note_contact(sender, origin.session_id, request_us, now_us)
         return True
+
+    def _request_key(self, now_us: int) -> None:
+        requester, airtime_us = self._announcer.requester, self.grid.airtimes_us[SlotKind.REPORT]
+        is_on_time = now_us <= requester.due_us + SYNC_DURATION_US and not self._state.is_revoked
+        if is_on_time and self._budget.get_balance_us(now_us) >= airtime_us:
+            self._context.effects.transmission = requester.create_transmission()
+            self._budget.spend_airtime(now_us, airtime_us)
+            self._review_us = max(self._review_us, now_us + self.grid.round_us)
+        requester.note_request(now_us)
 
     def _synchronize_clock(self, slot: int, request_us: int, now_us: int) -> bool:
         """Return whether the frame was on time. One that sets the clock may be a replay."""

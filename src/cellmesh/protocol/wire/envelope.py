@@ -34,6 +34,13 @@ def has_clock_header(payload: bytes) -> bool:
     return payload >= b"\x80"
 
 
+def read_clock_slot(payload: bytes) -> int:
+    """Return the slot that a header with the clock names. Nothing has authenticated it."""
+    fields = int.from_bytes(payload[:SHORT_HEADER_SIZE_BYTES]) >> SESSION_ID_BITS
+    high_slot = int.from_bytes(payload[SHORT_HEADER_SIZE_BYTES:CLOCK_HEADER_SIZE_BYTES])
+    return high_slot * LOW_SLOT_COUNT + fields % LOW_SLOT_COUNT
+
+
 def seal_frame(key: bytes, header: Header, body: bytes) -> bytes:
     high_slot, low_slot = divmod(header.slot, LOW_SLOT_COUNT)
     fields = (header.has_clock << ADDRESS_BITS | header.sender) << LOW_SLOT_BITS | low_slot
@@ -52,8 +59,7 @@ def open_frame(key: bytes, payload: bytes, min_slot: int) -> tuple[Header, bytes
         return None
     header_size_bytes = CLOCK_HEADER_SIZE_BYTES if has_clock else SHORT_HEADER_SIZE_BYTES
     if has_clock:
-        high_slot = payload[SHORT_HEADER_SIZE_BYTES:CLOCK_HEADER_SIZE_BYTES]
-        min_slot = int.from_bytes(high_slot) * LOW_SLOT_COUNT
+        min_slot = read_clock_slot(payload)
     slot = min_slot + (fields - min_slot) % LOW_SLOT_COUNT
     nonce += (slot // LOW_SLOT_COUNT % (1 << 8 * HIGH_SLOT_SIZE_BYTES)).to_bytes(
         HIGH_SLOT_SIZE_BYTES
