@@ -29,7 +29,6 @@ class Frame(NamedTuple):
 class OutgoingFrame(NamedTuple):
     has_clock: bool
     body: FrameBody
-    is_local: bool = False  # It is only for the sender's crew.
     is_announcement: bool = False  # Of the network key; see `announcements.py`.
 
 
@@ -108,6 +107,5 @@ class Framer:
         return Frame(origin, slot, items)
 
     def create_origin(self, sender: int, session_id: int, slot: int) -> FrameOrigin:
-        grid = self._grid
-        time_us, is_turn = grid.get_deadline_us(slot), grid.get_kind(slot) is SlotKind.TURN
-        return FrameOrigin(sender, session_id, time_us, is_turn, grid.predecessor_count)
+        is_turn = self._grid.get_kind(slot) is SlotKind.TURN
+        return FrameOrigin(sender, session_id, self._grid.get_deadline_us(slot), is_turn)
