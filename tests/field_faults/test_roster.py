@@ -3,6 +3,7 @@
 import pytest
 
 from cellmesh.node.writes import RosterWrite, StatusWrite
+from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.core.records import REVOCATION, ROSTER
 from cellmesh.protocol.core.roster import Roster
 from cellmesh.protocol.effects import MessageDelivered
@@ -114,12 +115,9 @@ def test_revoked_radio_is_refused_at_once_and_reads_nothing_after_the_switch(sta
     assert "secret" not in list_texts(mesh, "cho")
     assert mesh.read_cell("ben", "cho", CellKind.STATUS) is None
     old_key = mesh.provisionings[0].network.key
-    announcement_key = mesh.get_node("ana")._gossip._framer.keys.announcement_key
     turns = [each.payload for each in frames if each.sender == mesh.get_index("ridge")]
     assert any(map(has_clock_header, turns))
     assert not any(open_frame(old_key, payload, 0) for payload in turns)
-    announcement_count = sum(bool(open_frame(announcement_key, each, 0)) for each in turns)
-    assert 0 < announcement_count < len(turns) / 2
 
 
 @pytest.mark.parametrize("disk_actions", [(), ("wipe",)])
@@ -140,6 +138,33 @@ def test_radio_that_missed_two_revocations_rejoins(disk_actions, is_clock_unset,
     wait_for_text(mesh, "ana", "back")
     assert mesh.finish().violations == []
     assert list_texts(mesh, "ben") == ["before", "meanwhile"]
+
+
+@pytest.mark.slow
+def test_radio_that_returns_a_day_later_rejoins(start_mesh):
+    mesh = start_mesh(duration_s=88_000)
+    mesh.apply_action("crash", ["ben"])
+    change_roster(mesh, "revoke", "cho")
+    mesh.send_message("ana", "ben", "yesterday")
+    mesh.advance(86_400)
+    mesh.apply_action("start", ["ben"])
+    wait_for_text(mesh, "ben", "yesterday")
+    assert mesh.finish().violations == []
+
+
+def test_revoked_radio_that_keeps_sending_takes_an_eighth_of_the_turns(start_mesh):
+    mesh = start_mesh(duration_s=4000)
+    ignore_revocations(mesh, "cho")
+    change_roster(mesh, "revoke", "cho")
+    mesh.advance(1000)  # Beyond the switch and the burst.
+    frames, keys = mesh.capture_frames(), mesh.get_node("ana")._gossip._framer.keys
+    mesh.advance(2000)
+    payloads = [each.payload for each in frames if each.sender == mesh.get_index("ridge")]
+    announcements = [each for each in payloads if open_frame(keys.announcement_key, each, 0)]
+    grid = mesh.get_node("ridge")._gossip.grid
+    turn_count = sum(len(each) > grid.sizes_bytes[SlotKind.WINDOW] for each in announcements)
+    assert 0 < turn_count <= 2000e6 / grid.lap_us / 8 + 1
+    assert len(announcements) < len(payloads) / 3
 
 
 def test_concurrent_revocations_both_hold_and_the_exposed_key_is_reported(start_mesh):

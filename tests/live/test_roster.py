@@ -2,6 +2,8 @@
 
 import json
 import signal
+import tarfile
+from pathlib import Path
 
 import pytest
 
@@ -136,6 +138,22 @@ def test_radio_that_was_off_gets_the_new_key_and_keeps_its_messages(tmp_path):
         assert [text for _, text in list_texts(mesh, "ben")] == ["before", "under the new key"]
         stored = json.loads((mesh.data_directory / "administrator.json").read_text())
         assert stored["revoked_addresses"] == [3]
+
+
+def test_mesh_of_an_earlier_release_takes_changes(tmp_path):
+    with tarfile.open(
+        Path(__file__).parents[1] / "compatibility/fixtures/f06650b.tar.xz"
+    ) as archive:
+        archive.extractall(tmp_path, filter="data")
+    with LiveMesh(tmp_path, tmp_path / "mesh" / "scenario", 20) as mesh:
+        wait_for_contact(mesh)
+        earlier_texts = list_texts(mesh, "ben")
+        run_command(mesh, "ana", "roster", "revoke", "cho")
+        run_command(mesh, "ana", "roster", "add", "new")
+        with RosterClient(mesh.data_directory, "ana") as ana:
+            wait_until(lambda: not ana.get_roster().key_switch_in_s)
+        deliver_message(mesh, "new", "ben", "hello")
+        assert earlier_texts and list_texts(mesh, "ben")[: len(earlier_texts)] == earlier_texts
 
 
 def test_scenario_event_changes_a_live_roster(tmp_path):

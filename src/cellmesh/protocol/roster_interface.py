@@ -6,7 +6,7 @@ from typing import NamedTuple, Protocol, runtime_checkable
 from cellmesh.protocol.provisioning import Member
 
 MAX_NAME_COUNT = 8  # That the administrator gives one radio. Its entry lists them all.
-MAX_REVOKED_COUNT = 32  # A revocation then has up to 1,020 bytes.
+MAX_REVOKED_COUNT = 32  # A revocation then has about 730 bytes.
 
 
 @dataclass(frozen=True, slots=True)
