@@ -4,6 +4,7 @@ import contextlib
 import csv
 import io
 import math
+import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,11 +16,14 @@ from cellmesh.client.model import Position
 from cellmesh.errors import InputError
 from cellmesh.gateways.presentation import format_timestamp, replace_control_characters
 from cellmesh.gateways.web.export import GPX_NAMESPACE
-from cellmesh.gateways.web.incident.store import Fix, IncidentStore
+from cellmesh.gateways.web.incident.store import Fix, IncidentStore, list_place_periods
+from cellmesh.gateways.web.place_export import create_feature
 from cellmesh.scenario.table import escape_formula
 from cellmesh.storage.files import PRIVATE_DIRECTORY_MODE
 
 Row = Sequence[object]
+# A formula after whitespace, or what a spreadsheet reads as a number or a date: "0012", "10-4".
+CONVERTED_TEXT_PATTERN = re.compile(r"\s+[=+\-@].*|\W*\d[\d\W]*(e[+-]?\d+)?", re.I | re.DOTALL)
 MESSAGE_COLUMNS = (
     "seen_time sent_time sender recipient text state is_urgent latitude longitude "
     "confirmed_count recipient_count warning"
@@ -104,12 +108,30 @@ def encode_tracks_geojson(log: LogRange) -> Iterator[bytes]:
     yield b"]}\n"
 
 
+def encode_places_geojson(log: LogRange) -> Iterator[bytes]:
+    """Each version of a place that was shown at some time of the range is a feature."""
+    features = [
+        create_feature(
+            event.place,
+            event.name,
+            seen_time=format_timestamp(event.seen_at),
+            end_time=format_timestamp(end_time),
+        )
+        for event, end_time in list_place_periods(log.store.read_events())
+        if event.place
+        and event.seen_at <= log.end_time
+        and (end_time or math.inf) >= log.start_time
+    ]
+    yield msgspec.json.encode({"type": "FeatureCollection", "features": features}) + b"\n"
+
+
 # File name -> content type and encoder.
 LOG_EXPORTS: dict[str, tuple[str, Callable[[LogRange], Iterator[bytes]]]] = {
     "messages.csv": ("text/csv", encode_messages_csv),
     "events.csv": ("text/csv", encode_events_csv),
     "tracks.gpx": ("application/gpx+xml", encode_tracks_gpx),
     "tracks.geojson": ("application/geo+json", encode_tracks_geojson),
+    "places.geojson": ("application/geo+json", encode_places_geojson),
 }
 
 
@@ -135,9 +157,14 @@ def _list_coordinates(position: Position | None) -> Row:
     return (position.latitude, position.longitude) if position else (None, None)
 
 
+def _escape_text(text: str) -> str:
+    is_converted = CONVERTED_TEXT_PATTERN.fullmatch(text)
+    return f"'{text}" if is_converted else escape_formula(text)
+
+
 def _encode_csv(column_names: str, rows: Iterable[Row]) -> bytes:
     """The byte order mark makes Excel read the file as UTF-8."""
     writer = csv.writer(output := io.StringIO())
     writer.writerow(column_names.split())
-    writer.writerows([escape_formula(v) if isinstance(v, str) else v for v in row] for row in rows)
+    writer.writerows([_escape_text(v) if isinstance(v, str) else v for v in row] for row in rows)
     return output.getvalue().encode("utf-8-sig")
