@@ -1,4 +1,4 @@
-"""`python -m audit.roster`: change the roster of a live mesh under faults, and check its clients."""
+"""`python -m audit.roster`: change the roster of a live mesh under faults, and check it."""
 
 import random
 import resource
