@@ -35,6 +35,7 @@ COMMAND_MODULES = {
     "sos": "client",
     "place": "place",
     "watch": "client",
+    "roster": "roster",
     "stop": "drills",
     "kill": "drills",
     "start": "drills",

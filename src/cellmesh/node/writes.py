@@ -3,6 +3,7 @@
 import msgspec
 
 from cellmesh.protocol.places import PlaceValue
+from cellmesh.protocol.roster_interface import RosterChange
 
 
 class _Write(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -43,7 +44,11 @@ class MessageSend(_Write, frozen=True):
     needs_confirmation: bool = False
 
 
+class RosterWrite(_Write, frozen=True):
+    change: RosterChange
+
+
 CellWrite = (
     PositionWrite | TelemetryWrite | StatusWrite | DisplayNameWrite | EmergencyWrite | PlaceWrite
 )
-Write = CellWrite | MessageSend
+Write = CellWrite | MessageSend | RosterWrite

@@ -12,7 +12,7 @@ from cellmesh.scenario import limits
 from cellmesh.scenario.generator import GeneratorSettings, Shape, generate_scenario
 from cellmesh.scenario.model import Node, NodeKind, Scenario
 from cellmesh.simulation.provisioning import create_rng
-from cellmesh.soak import fire_day, frame_faults, network_faults, node_faults
+from cellmesh.soak import fire_day, frame_faults, network_faults, node_faults, roster_changes
 from cellmesh.soak.context import ScriptFactory, draw_log_uniform
 
 PROTOCOL = "cells"
@@ -55,7 +55,8 @@ DIRECTED_SCRIPTS: dict[str, ScriptFactory] = {
 FIRE_DAY_SCRIPTS: dict[str, ScriptFactory] = {
     script.__name__: script for script in (fire_day.write_emergencies, fire_day.write_places)
 }
-ALL_SCRIPTS = FAULT_SCRIPTS | DIRECTED_SCRIPTS | FIRE_DAY_SCRIPTS
+ROSTER_SCRIPTS = {"change_roster": roster_changes.change_roster}
+ALL_SCRIPTS = FAULT_SCRIPTS | DIRECTED_SCRIPTS | FIRE_DAY_SCRIPTS | ROSTER_SCRIPTS
 DIRECTED_FAULT_PROBABILITY = 0.1
 
 
@@ -170,6 +171,11 @@ def add_fire_day(case: SoakCase) -> SoakCase:
     scenario = fire_day.flag_messages(create_rng(case.seed, "soak", "fire-day"), case.scenario)
     faults = (Fault(*each, 0) for each in enumerate(FIRE_DAY_SCRIPTS, len(case.faults) + 1))
     return replace(case, scenario=scenario, faults=(*case.faults, *faults))
+
+
+def add_roster_changes(case: SoakCase) -> SoakCase:
+    fault = Fault(len(case.faults) + 1, roster_changes.change_roster.__name__, 0)
+    return replace(case, faults=(*case.faults, fault))
 
 
 def create_case(seed: int) -> SoakCase:
