@@ -156,7 +156,7 @@ def test_log_is_exported_from_a_running_and_a_stopped_mesh(stub_node, tmp_path):
     (directory / "messages.csv").unlink()
     result = run_export(directory)
     assert (result.exit_code, "events.csv: File exists" in result.output) == (2, True)
-    assert len(list(directory.iterdir())) == 3
+    assert len(list(directory.iterdir())) == 4
     assert run_export(tmp_path / "early", "--until", "2020-01-01").exit_code == 0
     assert read_rows(tmp_path / "early" / "events.csv") == []
     assert gpxpy.parse((tmp_path / "early" / "tracks.gpx").read_text()).tracks == []

@@ -15,7 +15,7 @@ from tests.support.gateways import (
     send_page_message,
     send_request,
 )
-from tests.support.live_mesh import LiveMesh
+from tests.support.live_mesh import LiveMesh, wait_until
 from tests.support.stub_node import add_emergency, create_view, remove_cells
 
 MARKUP = "<img src=x>"
@@ -170,3 +170,26 @@ def test_live_emergency_and_order_reach_two_coordinators(browser, tmp_path):
         expect(other.locator("#alarm-list .new span")).to_have_text(["rolled over", "Evacuate"])
         expect(page.locator("#message-list")).to_contain_text("Confirmed by 1 of 2")
         expect(page.locator("#message-list [name=radio] b")).to_have_text(["cho"])
+
+
+def test_page_raises_and_clears_its_own_emergency(browser, tmp_path):
+    prompts = []
+
+    def answer_dialog(dialog):
+        prompts.append((dialog.message, dialog.default_value))
+        dialog.accept("x" * 41 if len(prompts) == 1 else "trapped")
+
+    with (
+        LiveMesh(tmp_path) as mesh,
+        mesh.connect("ben") as ben,
+        open_node_page(browser, mesh.data_directory, "ana") as page,
+    ):
+        page.on("dialog", answer_dialog)
+        page.get_by_role("button", name="SOS").click()
+        expect(page.locator("#own-emergency")).to_have_text("Clear SOS")
+        assert "41 bytes" in prompts[1][0]
+        assert prompts[1][1] == "x" * 41
+        assert wait_until(lambda: ben.get_node("ana").emergency).value.text == "trapped"
+        page.get_by_role("button", name="Clear SOS").click()
+        expect(page.locator("#own-emergency")).to_have_text("SOS")
+        wait_until(lambda: not ben.get_node("ana").emergency.value.active)

@@ -17,9 +17,15 @@ from cellmesh.gateways.meshtastic.schema import (
     RoutingError,
     decode_message,
 )
+from cellmesh.gateways.meshtastic.text_commands import TextCommand, parse_command
 from cellmesh.gateways.meshtastic.translation import format_node_id, get_node_number
 from cellmesh.gateways.meshtastic.waypoints import ICONS, NEVER_EXPIRY_TIME
-from cellmesh.protocol.values import MAX_MESSAGE_SIZE_BYTES, UNITS_PER_DEGREE
+from cellmesh.gateways.presentation import truncate_text
+from cellmesh.protocol.values import (
+    MAX_EMERGENCY_SIZE_BYTES,
+    MAX_MESSAGE_SIZE_BYTES,
+    UNITS_PER_DEGREE,
+)
 
 # The official CLI sends `--setlat 38` as 38 units of 1e-7 degrees. This range is 2 m wide.
 MAX_AMBIGUOUS_COORDINATE_UNITS = 180
@@ -48,6 +54,8 @@ def convert_errors_to_refusals() -> Iterator[None]:
 def execute_packet(node: NodeClient, packet: Any) -> Write | None:
     """Return the write that the `MeshPacket` caused, if any."""
     port_number = packet.decoded.portnum
+    if command := parse_command(packet):
+        return _execute_command(node, packet, command)
     if port_number in TEXT_PORT_NUMBERS:
         return _send_text(node, packet)
     if port_number == PortNumber.WAYPOINT_APP:
@@ -66,6 +74,32 @@ def describe_deviation(packet: Any, write: Write | None) -> str | None:
         expiry_time = decode_message("Waypoint", packet.decoded.payload).expire
         return EXPIRY_WARNING if 0 < expiry_time < NEVER_EXPIRY_TIME else None
     return None
+
+
+def _execute_command(node: NodeClient, packet: Any, command: TextCommand) -> Write:
+    if command.name == "clear":
+        return node.clear_emergency()
+    key = create_idempotency_key(packet.id)
+    if command.name == "order":
+        return node.send_message(_get_recipient(node, packet), command.text, key, confirm=True)
+    text = truncate_text(command.text, MAX_EMERGENCY_SIZE_BYTES)
+    write = node.set_emergency(text)
+    if text != command.text:  # A call for help is not refused for its length.
+        whole_text = truncate_text(command.text, MAX_MESSAGE_SIZE_BYTES)
+        _send_alert(node, _get_recipient(node, packet), whole_text, whole_text, key)
+    return write
+
+
+def _send_alert(
+    node: NodeClient, recipient: str, text: str, fallback_text: str, key: str
+) -> SentMessage:
+    """The official client awaits no answer to an alert, so one over the rate limit would be lost
+    unnoticed. It goes as `fallback_text`, which repeats any other cause of a refusal.
+    """
+    try:
+        return node.send_message(recipient, text, key, urgent=True)
+    except RequestRefusedError:
+        return node.send_message(recipient, fallback_text, key)
 
 
 def _write_waypoint(node: NodeClient, packet: Any) -> CellWrite:
@@ -105,10 +139,7 @@ def _send_text(node: NodeClient, packet: Any) -> SentMessage:
         )
     recipient, key = _get_recipient(node, packet), create_idempotency_key(packet.id)
     if packet.decoded.portnum == PortNumber.ALERT_APP:
-        # The official client awaits no answer to an alert, so one over the rate limit would be
-        # lost unnoticed. It goes as a labelled text, which repeats any other cause of a refusal.
-        with contextlib.suppress(RequestRefusedError):
-            return node.send_message(recipient, payload.decode(), key, urgent=True)
+        return _send_alert(node, recipient, payload.decode(), text, key)
     return node.send_message(recipient, text, key)
 
 

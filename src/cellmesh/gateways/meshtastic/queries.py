@@ -1,4 +1,4 @@
-"""Answers the packets that clients send on connecting, none of which changes the node."""
+"""Answers the packets that do not change the node, most of which clients send on connecting."""
 
 import time
 from typing import Any
@@ -10,11 +10,15 @@ from cellmesh.gateways.meshtastic.schema import (
     decode_message,
     encode_message,
 )
+from cellmesh.gateways.meshtastic.text_commands import describe_last_order, parse_command
 from cellmesh.gateways.meshtastic.translation import Translator, get_metrics_fields
 
 
 def answer_query(node: NodeClient, translator: Translator, packet: Any) -> list[bytes] | None:
     """Return the `FromRadio` payloads that answer the `MeshPacket`, or None if it is no query."""
+    if (command := parse_command(packet)) and command.name == "missing":
+        notices = (translator.encode_answer(packet, text) for text in describe_last_order(node))
+        return [*notices, translator.encode_acknowledgement(packet.id, translator.node_number)]
     if packet.to != translator.node_number:
         return None
     if packet.decoded.portnum == PortNumber.ADMIN_APP:

@@ -362,7 +362,7 @@ class Session(NodeFollower):
         is_direct = isinstance(write, SentMessage) and packet.recipient != BROADCAST_NODE_NUMBER
         if write is None or write.state == "unknown":
             reason = "the node has lost its record of this write, which may not arrive"
-        elif write.state == ("delivered" if is_direct else "acknowledged"):
+        elif write.state == "delivered" or (write.state == "acknowledged" and not is_direct):
             sender = packet.recipient if is_direct else self._translator.node_number
             return [self._translator.encode_acknowledgement(packet.packet_id, sender)]
         elif isinstance(write, SentMessage) and write.is_expired:

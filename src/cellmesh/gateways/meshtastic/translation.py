@@ -4,6 +4,7 @@ import random
 import time
 import zlib
 from collections.abc import Sequence
+from typing import Any
 
 from cellmesh.client.model import (
     Cell,
@@ -256,6 +257,12 @@ class Translator:
             _encode_text(text + description, is_earlier),
             packet_id=zlib.crc32(key.encode()),
         )
+
+    def encode_answer(self, packet: Any, text: str) -> bytes:
+        """Return a notice that apps show in the conversation of the client's `MeshPacket`."""
+        payload = _encode_text(f"{NOTICE_PREFIX} {text}", False)
+        header = (self.node_number, packet.to, PortNumber.TEXT_MESSAGE_APP)
+        return encode_packet(*header, payload, channel_index=packet.channel)
 
     def encode_acknowledgement(self, packet_id: int, sender: int) -> bytes:
         """Clients report a delivery unless `sender` is the local node number."""

@@ -1,17 +1,14 @@
 """The HTTP routes that list, publish, delete and dismiss places."""
 
 import asyncio
-from collections.abc import Callable
 
 from aiohttp import web
 from msgspec import Struct
 
-from cellmesh.client import NodeClient, UnavailableError
-from cellmesh.client.model import CellWrite, PlaceCategory, Position
+from cellmesh.client.model import PlaceCategory, Position
 from cellmesh.client.requests import PlaceId
-from cellmesh.errors import InputError
 from cellmesh.gateways.place_log import LoggedPlace
-from cellmesh.gateways.web.http import MIRROR_KEY, create_json_response, read_json_body
+from cellmesh.gateways.web.http import MIRROR_KEY, create_json_response, read_json_body, write_cell
 
 routes = web.RouteTableDef()
 
@@ -50,13 +47,13 @@ async def get_places(request: web.Request) -> web.Response:
 async def publish_place(request: web.Request) -> web.Response:
     body = await read_json_body(request, PlaceRequest)
     fields = (body.name, body.points, body.category, body.note, body.place_id)
-    return await _write_place(request, lambda node: node.set_place(*fields))
+    return await write_cell(request, lambda node: node.set_place(*fields))
 
 
 @routes.post("/api/places/delete")
 async def delete_place(request: web.Request) -> web.Response:
     body = await read_json_body(request, PlaceReference)
-    return await _write_place(request, lambda node: node.delete_place(place_id=body.place_id))
+    return await write_cell(request, lambda node: node.delete_place(place_id=body.place_id))
 
 
 @routes.post("/api/places/dismiss")
@@ -64,19 +61,3 @@ async def dismiss_place(request: web.Request) -> web.Response:
     log, body = request.app[MIRROR_KEY].place_log, await read_json_body(request, PlaceReference)
     await asyncio.to_thread(log.dismiss_place, body.owner_address, body.place_id)
     return create_json_response(None)
-
-
-async def _write_place(
-    request: web.Request, write_cell: Callable[[NodeClient], CellWrite]
-) -> web.Response:
-    def write_to_node() -> CellWrite:
-        with request.app[MIRROR_KEY].locator.connect() as node:
-            node.get_info()  # A frozen node would execute the write on waking, after its timeout.
-            return write_cell(node)
-
-    try:
-        return create_json_response(await asyncio.to_thread(write_to_node))
-    except UnavailableError as error:
-        raise web.HTTPServiceUnavailable(text=str(error)) from error
-    except InputError as error:
-        raise web.HTTPBadRequest(text=str(error)) from error

@@ -29,7 +29,13 @@ from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame
 from cellmesh.protocol.sync.index import list_topics
 from cellmesh.protocol.sync.liveness import Liveness
-from cellmesh.protocol.sync.queue import FRESH_ROUNDS, URGENT_EXPOSURE, GossipQueue, QueuedItem, sort_messages
+from cellmesh.protocol.sync.queue import (
+    FRESH_ROUNDS,
+    URGENT_EXPOSURE,
+    GossipQueue,
+    QueuedItem,
+    sort_messages,
+)
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
 from cellmesh.protocol.sync.summaries import RECENT_AGE_US

@@ -15,6 +15,7 @@ from cellmesh.gateways.web.http import (
     create_json_response,
     get_integer,
     read_json_body,
+    write_cell,
 )
 from cellmesh.gateways.web.incident.export import LOG_EXPORTS, LogRange
 from cellmesh.gateways.web.incident.replay import read_replay
@@ -26,6 +27,18 @@ routes = web.RouteTableDef()
 
 class AlarmRequest(msgspec.Struct, forbid_unknown_fields=True):
     keys: list[str]  # Those that the user saw. An alarm that has arrived since is not affected.
+
+
+class EmergencyRequest(msgspec.Struct, forbid_unknown_fields=True):
+    text: str | None  # None clears the node's own emergency.
+
+
+@routes.post("/api/emergency")
+async def write_emergency(request: web.Request) -> web.Response:
+    text = (await read_json_body(request, EmergencyRequest)).text
+    return await write_cell(
+        request, lambda node: node.clear_emergency() if text is None else node.set_emergency(text)
+    )
 
 
 @routes.get("/api/events")

@@ -29,6 +29,12 @@ export const postJson = (path, body) =>
     body: JSON.stringify(body),
   });
 
+/** Describe the error of a write that can be repeated without harm. */
+export function describeWriteError({ status, message }) {
+  if (status === 400) return `Refused: ${message}`;
+  return `Not confirmed, so try again: ${status ? message : "the gateway does not respond"}`;
+}
+
 /** Call `update` repeatedly, with `intervalMs` between the end of one call and the next. */
 export async function startPolling(update, intervalMs) {
   try {

@@ -7,6 +7,7 @@ import { formatDuration } from "./format.js";
 import { renderHealth } from "./health.js";
 import { RadioMap } from "./map.js";
 import { MessagePanel } from "./message-panel.js";
+import { renderOwnEmergency } from "./own-emergency.js";
 import { PlaceCard } from "./place-card.js";
 import { derivePlaces } from "./places.js";
 import {
@@ -126,6 +127,7 @@ function renderSnapshot() {
   renderSummary(radios);
   if (snapshot.health) renderHealth(snapshot.health);
   alarmBanner.renderRadios(radios);
+  renderOwnEmergency(alarmBanner.page.alarms, snapshot.node_name);
   messagePanel?.renderRadios(radios);
   updateState({});
 }

@@ -1,6 +1,6 @@
 // The card of the selected place, and the form that publishes or changes one.
 
-import { postJson } from "./api.js";
+import { describeWriteError, postJson } from "./api.js";
 import { createElement, getElement, renderFields, renderText } from "./dom.js";
 import { formatCoordinates } from "./format.js";
 import { CATEGORIES, computeCentre, describeShape, describeWriteTime } from "./places.js";
@@ -31,9 +31,7 @@ export class PlaceCard {
         await handleWrite();
         return true;
       } catch (error) {
-        const reason = error.status ? error.message : "the gateway does not respond";
-        const outcome = error.status === 400 ? "Refused" : "Not confirmed, so try again";
-        renderText("place-error", `${outcome}: ${reason}`);
+        renderText("place-error", describeWriteError(error));
         return false;
       } finally {
         getElement("place-controls").disabled = false;

@@ -1,6 +1,6 @@
 // The categories of places, and the list of places.
 
-import { createBadge, createElement, getElement, renderList } from "./dom.js";
+import { createBadge, createElement, getElement, renderList, renderText } from "./dom.js";
 import { formatCoordinates, formatTimestamp } from "./format.js";
 
 export const CATEGORIES = {
@@ -10,6 +10,8 @@ export const CATEGORIES = {
   perimeter: { label: "Fire perimeter", colour: "#c2410c", symbol: "F" },
   safety_zone: { label: "Safety zone", colour: "#15803d", symbol: "S" },
 };
+
+const MAX_ROW_COUNT = 500;
 
 const collator = new Intl.Collator(undefined, { numeric: true });
 
@@ -54,19 +56,20 @@ function createPlaceRow({ key, name, category, note, details, isLastKnown, isSel
 
 /** Return the number of rows. */
 export function renderPlaceList(places, selectedKey, isMatch) {
-  const models = places
-    .filter(({ name, note, owner, category }) =>
-      isMatch([name, note, owner, CATEGORIES[category].label]),
-    )
-    .map((place) => ({
-      key: place.key,
-      name: place.name,
-      category: place.category,
-      note: place.note,
-      details: [place.owner, describeWriteTime(place), describeShape(place)].join(" · "),
-      isLastKnown: place.is_last_known,
-      isSelected: place.key === selectedKey,
-    }));
+  const matches = places.filter(({ name, note, owner, category }) =>
+    isMatch([name, note, owner, CATEGORIES[category].label]),
+  );
+  const models = matches.slice(0, MAX_ROW_COUNT).map((place) => ({
+    key: place.key,
+    name: place.name,
+    category: place.category,
+    note: place.note,
+    details: [place.owner, describeWriteTime(place), describeShape(place)].join(" · "),
+    isLastKnown: place.is_last_known,
+    isSelected: place.key === selectedKey,
+  }));
+  const omittedCount = matches.length - models.length;
+  renderText("place-overflow", omittedCount && `Search to find the other ${omittedCount}.`);
   renderList(getElement("radio-list"), models, createPlaceRow);
   return models.length;
 }
