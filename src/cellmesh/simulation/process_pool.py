@@ -33,7 +33,8 @@ from cellmesh.simulation.worker import NodeWorker, WorkerSettings
 
 DATABASES_DIRECTORY_NAME = "nodes"
 DEFAULT_NODE_TIMEOUT_S = 60.0
-EARLY_GRANT_CORE_SHARE = 0.8  # The rest is for the scheduler and the nodes that become due.
+# With fewer, cores idle until the scheduler refills them, and then too many nodes are due at once.
+GRANTS_PER_CORE = 1.25
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode_grant = msgspec.msgpack.Decoder(Grant).decode
@@ -105,7 +106,7 @@ class ProcessPool:
         self._streams: dict[int, socket.socket] = {}
         self._running_nodes: dict[int, int] = {}  # By descriptor, oldest grant first.
         self._poller = select.poll()
-        self.concurrency = int(count_usable_cores() * EARLY_GRANT_CORE_SHARE)
+        self.concurrency = int((count_usable_cores() - 1) * GRANTS_PER_CORE)
         self.process_ids: dict[int, int] = {}
         self._heap_filler = fill_heap_gaps()
         try:

@@ -42,7 +42,7 @@ class SimulationError(Exception):
 
 class NodePool(Protocol):
     concurrency: int
-    """While fewer nodes hold a grant, one that is not due can run without delaying the others."""
+    """While fewer nodes hold a grant, the scheduler also runs those that are not due."""
 
     def run_nodes(self, nodes: list[int], grants: list[Grant]) -> Iterable[tuple[int, Report]]:
         """Send `grants`, and return the report of at least one node that holds a grant.
