@@ -62,7 +62,7 @@ class Cell(NamedTuple):
     @property
     def order(self) -> tuple[int, ...]:
         """Equal stamps need a lost disk. The fingerprint then breaks the tie."""
-        return self.stamp, compute_fingerprint(self) >> 32
+        return self.stamp, _hash_fields(self) >> 32
 
 
 class Message(NamedTuple):
@@ -151,10 +151,15 @@ def freeze_value(value: Any) -> Any:
     return tuple(map(freeze_value, value)) if isinstance(value, list) else value
 
 
-@lru_cache(maxsize=8192)  # Nodes that share an interpreter hold the same records.
+def _hash_fields(fields: tuple[Any, ...]) -> int:
+    return int.from_bytes(hashlib.blake2s(msgspec.msgpack.encode(fields), digest_size=8).digest())
+
+
+# Each node process has its own caches, so 1,000 entries cost 0.4 GB on 1,000 nodes.
+@lru_cache(maxsize=2048)
 def compute_fingerprint(fields: tuple[Any, ...]) -> int:
     """Return a 64-bit hash of a record, or of a tuple of records."""
-    return int.from_bytes(hashlib.blake2s(msgspec.msgpack.encode(fields), digest_size=8).digest())
+    return _hash_fields(fields)
 
 
 def compute_text_hash(identity: Cell | None, status: Cell | None, *others: Cell | None) -> int:
@@ -189,7 +194,7 @@ def is_newer_cell(cell: Cell, held: Cell | None) -> bool:
     return cell != held and cell.order > held.order
 
 
-@lru_cache(maxsize=2048)  # Nodes that share an interpreter show the same versions.
+@lru_cache(maxsize=256)  # Nodes that share an interpreter show the same versions.
 def create_copy(network: Network, cell: Cell) -> CellCopy:
     """Return the client's form of `cell`, in which (epoch, sequence) has the same order."""
     owner, kind, stamp, value = cell
