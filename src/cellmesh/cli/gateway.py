@@ -127,7 +127,10 @@ def serve_web(
 def serve_tak(
     data_directory: Path, node_name: str, url_text: str, channel: str, position_callsign: str | None
 ) -> None:
-    """Exchange positions, chat, places and emergencies with a TAK server."""
+    """Connect a node to a TAK server.
+
+    They exchange positions, chat, places and emergencies.
+    """
     with _require_extra("tak"):
         from cellmesh.gateways.tak.gateway import DEFAULT_PORTS, serve_server
     from cellmesh.gateways.bridge.bridge import open_bridge, parse_server_url
@@ -158,7 +161,10 @@ def serve_tak(
 def serve_mqtt(
     data_directory: Path, node_name: str, url_text: str, password: str | None, prefix: str | None
 ) -> None:
-    """Publish cells and messages to an MQTT broker, and take messages to send."""
+    """Connect a node to an MQTT broker.
+
+    It publishes cells and messages, and takes messages to send.
+    """
     with _require_extra("mqtt"):
         from cellmesh.gateways.mqtt.gateway import create_settings, serve_broker
     from cellmesh.gateways.bridge.bridge import open_bridge
