@@ -49,13 +49,15 @@ def list_texts(mesh, address, sender):
 
 @pytest.mark.parametrize("commit", RELEASE_COMMITS)
 def test_killed_mesh_of_a_release_resumes_whole(tmp_path, commit):
-    mesh = LiveMesh(tmp_path, "crew", SPEED)
     source_directory = clone_repository(tmp_path / "release", commit) / "src"
+    scenario_directory = source_directory / "cellmesh" / "scenario" / "examples" / "crew"
+    (scenario_directory / "events.csv").unlink()  # Its statuses would replace those of the test.
+    mesh = LiveMesh(tmp_path, scenario_directory, SPEED)
     mesh.popen_options = {"env": os.environ | {"PYTHONPATH": str(source_directory)}}
     mesh.start()
     try:
-        views = send_request(mesh, 0, "list_nodes")
-        radios = {view["name"]: view["address"] for view in views if view["kind"] != "repeater"}
+        names = json.loads((mesh.data_directory / "mesh.json").read_bytes())["node_names"]
+        radios = {name: address for address, name in enumerate(names) if "rpt" not in name}
         (sender, sender_address), (reader, reader_address), *_ = radios.items()
         for name, address in radios.items():
             send_request(mesh, address, "set_status", text=f"{name} on scene")

@@ -1,0 +1,75 @@
+# The release check
+
+A reader who wrote none of the product's code listed its promises, and checked each against a record of live meshes under faults.
+All live runs shared a 32-core machine with a load of 25 to 50, so each states its share of late frames.
+
+## The promises
+
+"Brief" is the project's brief; the others are pages of the manual. The last column names the audit's findings.
+
+| Promise | Source | Checked by |
+|---|---|---|
+| A reader never sees an older version, across restarts with any disk | Brief | `older_version_shown`, `version_number_decreased`, `earlier_write_shown`, `own_earlier_write_shown` |
+| A reader sees only what the owner wrote | Brief | `unwritten_value`, `version_with_two_values`, `message_not_sent` |
+| A write after an owner's restart outranks all before it | Brief | `earlier_write_shown`, `not_converged` |
+| A cell stays readable until its owner is gone, and is then last known | Guarantees | `cell_disappeared`, `last_known_withheld`, `unreadable_cell_shown` |
+| A write that has returned survives a crash | Brief | `confirmed_write_lost`, `sent_message_lost`, `inbox_entry_lost` |
+| An acknowledged write has a second holder, and survives the owner's disk | Brief, guarantees | `acknowledged_in_isolation`, `acknowledged_message_lost`; new: `acknowledged_write_lost` |
+| `delivered` means in the recipient's inbox | Guarantees | `receipt_without_delivery` |
+| A sender's messages arrive once and in order, or with a gap notice | Brief | `message_reordered`, `message_duplicated`, `silent_loss`, `gap_within_ring`, `late_mark_missing` |
+| The ring holds 128 messages, and drops no pending one | Guarantees | `send_refused_early`, `pending_message_evicted`, `expired_within_ring` |
+| Ages and delays are upper bounds | Client API | `age_understated`, `delay_understated`, `last_heard_understated` |
+| Below capacity, a copy is at most 60 s stale | Brief | `stale_copy` |
+| Under overload, messages go first | Brief | Measured only: message delay beside staleness, for each phase |
+| A node unheard for 15 minutes is gone everywhere, and no running one is | Brief | `late_gone`, `false_gone`, `gone_forgotten` |
+| An ended session's cells disappear, after its last write | Brief, guarantees | `late_shutdown_notice`, `ended_session_shown`, `last_write_not_shown`, `last_write_never_arrived` |
+| Copies and messages converge within 2 minutes of quiet | Brief | `late_convergence`, `not_converged`; new, failing the run after 10 minutes: `acknowledged_delivery_missing` |
+| An urgent message is marked, and has its sender's position | Fire day | New: `message_flags_altered`, `urgent_position_wrong` |
+| Urgent messages are bounded, across restarts too | Fire day | New: `urgent_bound_exceeded`, `send_refused_early`. The bound on repeats of one text is not audited. |
+| A confirmation is never false, is durable, and arrives | Fire day | New: `confirmation_without_delivery`, `confirmation_count_wrong`, `confirmation_lost`, `not_confirmed` |
+| Emergencies and places are cells that only their owner clears | Fire day, places | New load for all checks of cells; one place for each radio |
+| The mesh survives its channel process and its launcher | Live mesh | All checks, across a kill of each in a burst; `unexpected_exit` |
+| A machine that is too slow says so | Live mesh | `tests/live/test_overload.py` |
+| Earlier releases' data and documented programs keep working | Changelog | `tests/compatibility` |
+| Frames are authenticated and encrypted; a synced write survives a power loss | Guarantees | Not visible to a client on one machine. The fault search covers them. |
+
+Each finding has a test in `tests/audit` with a doctored record.
+
+## What the audit lacked
+
+- **Its load was even, and its launcher died in an ordinary minute.** Senders now follow Zipf's law, and half of the direct messages go to one radio.
+  The new phase `peak` has two bursts: an order with `confirm`, replies from an eighth of the radios in 30 s, and three calls for help.
+  The channel is killed 23 s into the first, and the launcher 23 s into the second.
+- **It passed with messages missing.** `not_converged` left the exit status at 0. The quiet phase now lasts 600 s, and a missing acknowledged delivery fails the run.
+- **Nothing checked that a wiped owner gets its acknowledged cells back.** The new check failed in two of the first three runs.
+- **A finding could always be blamed on a busy machine.** `python -m audit.replay` writes a record's messages and faults as a scenario.
+  **Wrong guess:** with 31% of the frames late, I took the first run's backlog for an effect of the machine. Its replay in virtual time had a message delay p99 of 1,331 s.
+- **A slow machine was silent.** The launcher now [warns](slow-host.md).
+
+## Results before the last fixes
+
+| Code, scenario, seed | Late frames | Deliveries missing after 120 s, 600 s | Wrong answers | Pairs unconverged at 600 s |
+|---|---|---|---|---|
+| `8eba59e`, `crew` 1, speed 10 | 31% | 406, 183 of 1,662 | A wiped owner's earlier telemetry; an acknowledged emergency not returned | 104 of 1,024 |
+| `3daeba0`, `crew` 2, speed 8 | 11% | 115, 45 of 1,598 | Two wiped owners' earlier values | 44 of 1,024 |
+| `8eba59e`, `district` 1, speed 4 | 16% | 653, 10 of 7,337 | A wiped owner's earlier status; an acknowledged status and emergency not returned | 937 of 5,120 |
+
+Most missing deliveries had one cause. A radio's backlog of 128 short messages was acknowledged at one in 10 to 20 s, and readers held its later
+channel messages behind it. The emergency of the first run was not lost: all 31 other nodes had it as last known, and it returned after another restart.
+
+## Review of the changed tests and checkers
+
+From `61e9d11` to `8eba59e`, these became weaker:
+
+| Change | Verdict |
+|---|---|
+| Audit: a gone report with `is_last_write_missing` no longer fails | Promise 5 allows it, and the status must still arrive. It has no time limit for that. |
+| Audit: `_is_fork_unseen` excuses a reordering whose reset notice comes late | Wider than the undecidable case, which needs that no node on the path knew of the loss. A client cannot see the path; the run's checker still judges that. |
+| Checker: an adopted version is no sign of an owner's next boot | Justified: it was written before the shutdown. |
+| Checker: a message that no node stored counts as destroyed if its sender lost the disk | Justified, as it was never acknowledged. It is not limited to the walk-ins that its comment names. |
+| `test_message_from_a_lost_disk_is_not_silently_overtaken_at_a_returning_reader` | The original workload now passes with a notice after the overtaking message. The strict assertion moved to a new workload. |
+| `test_repair_ends_after_disks_are_lost_during_two_rings_of_messages` (new) | Three seeds are expected failures that are not strict, so they hide any regression on those seeds. |
+| `test_full_row_of_a_stationary_radio_keeps_its_size` | Its baseline grew from the first 60 ticks to the first 120. It still shows that the size is bounded. |
+| `test_replayed_value_yields_to_the_current_one_and_repeats_no_message` | The message may now take the 120 s too. It is stricter on duplicates. |
+
+The other changes are new tests, stricter ones, or follow a changed interface.
