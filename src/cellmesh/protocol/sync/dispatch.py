@@ -28,6 +28,7 @@ from cellmesh.protocol.wire.frames import (
     Filter,
     Item,
     LivenessSet,
+    PeerMarker,
     Reservation,
     Route,
     Rows,
@@ -79,7 +80,7 @@ class FrameDispatcher:
             elif isinstance(item, Summary):
                 self._repair.receive_summary(item, reception, now_us)
             elif isinstance(item, LivenessSet):
-                self._receive_liveness_set(item, frame, margin_db, now_us)
+                self._receive_liveness_set(item, frame, now_us)
             elif isinstance(item, Acknowledgement):
                 self._records.receive_acknowledgement(item, reception, now_us)
             elif isinstance(item, Confirmations):
@@ -94,7 +95,7 @@ class FrameDispatcher:
             elif isinstance(item, MissingMessages):
                 self._uplink.note_request(frame.slot, now_us)
                 self._repair.receive_request(item, reception, now_us)
-            elif not isinstance(item, Congestion):
+            elif not isinstance(item, Congestion | PeerMarker):
                 self._receive_beacon_item(item, frame, margin_db, now_us)
         if frame.origin.is_turn and self.relay is not None:
             self.relay.note_heard_turn(frame, reception.exposure)
@@ -143,25 +144,25 @@ class FrameDispatcher:
                     self.relay.grants.cancel_request(sender)
         if self.relay is not None:
             self.relay.note_sender(sender, origin.session_id, now_us)
-        return Reception(origin, exposure, demand)
+        return Reception(origin, exposure, demand, origin.is_turn and self._is_local_turn(sender))
 
     def _is_local_turn(self, sender: int) -> bool:
         """A radio's turn may reach no repeater. Where those are heard, only theirs are proof."""
         return self._backbone.hears_repeater and sender not in self._grid.initial_colours
 
-    def _receive_liveness_set(
-        self, item: LivenessSet, frame: Frame, margin_db: float, now_us: int
-    ) -> None:
+    def _receive_liveness_set(self, item: LivenessSet, frame: Frame, now_us: int) -> None:
         uplink = self._uplink
         if not frame.origin.is_turn:  # A radio vouches for owners whose evidence no turn brings.
             rows = uplink.voucher.receive_vouched_set(item)
             if self.relay is not None:
                 self.relay.rows.note_rows(rows, (), 0, now_us)
         self._liveness.merge_set(item, now_us)
+        if self._grid.are_turns_limited and frame.origin.sender in self._grid.initial_colours:
+            self._liveness.renewals.note_heard_set(frame.origin.sender, item)
         if frame.origin.is_turn:
             if not (is_local := self._is_local_turn(frame.origin.sender)):
                 uplink.voucher.note_set(item)
-            uplink.reporter.note_set(item, is_local, margin_db)
+            uplink.reporter.note_set(item, is_local)
 
     def _receive_reservation(self, address: int, frame: Frame, now_us: int) -> None:
         if frame.origin.is_turn:
@@ -205,7 +206,7 @@ class FrameDispatcher:
     def _receive_rows(
         self, rows: tuple[Row, ...], frame: Frame, reception: Reception, now_us: int
     ) -> None:
-        state, (origin, exposure, demand) = self._state, reception
+        state, (origin, exposure, demand, _) = self._state, reception
         if origin.is_turn:
             if not (is_local := self._is_local_turn(origin.sender)):
                 self._uplink.voucher.note_rows(rows)
@@ -225,13 +226,8 @@ class FrameDispatcher:
                 self._uplink.reporter.note_echo(row, is_local)
                 for cell in filter(None, (row.position, row.telemetry)):
                     state.note_held_elsewhere(cell)
-            elif self.relay is None:
-                continue
-            elif row.address == origin.sender:
+            elif row.address == origin.sender and row.form and self.relay is not None:
                 self._return_lost_cells(row, demand, now_us)
-            elif not origin.is_turn and row.address in self._grid.crews:  # Its own report is weak.
-                self._return_lost_cells(row, demand, now_us)
-                self.relay.note_reader(row.address, False, now_us)
         for cell in state.list_disowned_cells():
             if origin.is_turn and self.relay is None:
                 self._records.offer_record(cell, demand, now_us)
@@ -258,6 +254,8 @@ class FrameDispatcher:
             held = self._state.store.cells[kind][row.address]
             if held is not None and is_newer_cell(held, cell) and self.relay is not None:
                 self.relay.queue.request_record(held, demand, now_us)
+        for text in self._state.presence.list_unnamed_texts(row, now_us):
+            self._records.offer_record(text, demand, now_us)
 
     def is_sparse_relay(self) -> bool:
         relay = self.relay

@@ -17,6 +17,7 @@ PATH_SEND_COUNT = 14
 MIN_PATH_RETRY_COUNT = 2
 URGENT_EXPOSURE = 6.0  # Twice the limit of a message.
 FRONT_EXPOSURE = 0.7  # Below this, no near relay has sent the record, so its spread ends here.
+ASTRAY_SHARE = 0.5
 FRESH_ROUNDS = 20  # A pushed record that is younger than this goes before the answers.
 
 
@@ -184,7 +185,8 @@ class GossipQueue:
             if not (
                 item.demand > 0
                 or item.offset
-                or item.limit - item.exposure > waited_us / self._ageing_us
+                or item.limit * (ASTRAY_SHARE if item.is_astray else 1) - item.exposure
+                > waited_us / self._ageing_us
                 or (is_awaiting_relay and waited_us < self._retry_timeout_us)
             ):
                 del self._items[key]
@@ -203,7 +205,7 @@ class GossipQueue:
             )
         )
         other_items.sort(key=lambda item: item.is_repeat)
-        return _sort_messages(_interleave_owners(fresh_items)), _sort_messages(other_items)
+        return sort_messages(_interleave_owners(fresh_items)), sort_messages(other_items)
 
     def _is_lacked_by_peer(self, item: QueuedItem) -> bool:
         return item.retry_count > 0 and bool(self.peers - item.holders)
@@ -212,7 +214,7 @@ class GossipQueue:
         return not self.has_parallel_paths() and self._is_lacked_by_peer(item)
 
 
-def _sort_messages(items: list[QueuedItem]) -> list[QueuedItem]:
+def sort_messages(items: list[QueuedItem]) -> list[QueuedItem]:
     """Put each sender's due messages in order, since its readers wait for the lowest."""
     indexes: defaultdict[tuple[int, bool], list[int]] = defaultdict(list)
     for index, item in enumerate(items):

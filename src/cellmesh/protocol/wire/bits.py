@@ -37,7 +37,8 @@ class BitWriter:
         self.size_bits += width
 
     def write_flag(self, flag: bool) -> bool:
-        self.write_bits(int(flag), 1)
+        self.value = self.value << 1 | flag
+        self.size_bits += 1
         return flag
 
     def write_unsigned(self, value: int, order: int = 0) -> None:
@@ -49,8 +50,7 @@ class BitWriter:
         self.write_unsigned(fold_signed(value), order)
 
     def write_rice(self, value: int, order: int) -> None:
-        self.write_bits(1, (value >> order) + 1)
-        self.write_bits(value & ((1 << order) - 1), order)
+        self.write_bits(1 << order | value & (1 << order) - 1, (value >> order) + 1 + order)
 
     def write_bytes(self, data: bytes) -> None:
         self.write_bits(int.from_bytes(data), 8 * len(data))
