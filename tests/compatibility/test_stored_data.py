@@ -42,6 +42,7 @@ ADDED_SENT_MESSAGE_FIELDS = {
     "urgent": False,
     "confirmation": None,
     "idempotency_key": None,
+    "is_recipient_unknown": False,
 }
 
 

@@ -3,7 +3,7 @@
 import pytest
 
 from cellmesh.protocol.core.records import MEMBER
-from cellmesh.protocol.effects import MessageAcknowledged, MessageDelivered
+from cellmesh.protocol.effects import MessageAcknowledged, MessageDelivered, RecipientUnknown
 from cellmesh.protocol.interface import WriteState
 from tests.support.frame_loss import drop_frames, list_cell_kinds
 from tests.support.inbox import read_texts
@@ -94,11 +94,14 @@ def test_message_to_a_running_walk_in_whose_identity_has_not_arrived_is_delivere
     assert mesh.finish().violations == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/core.md#open")
-def test_message_to_a_mistyped_name_ends_once_every_walk_in_is_identified(ana, dee, timeline):
+@pytest.mark.parametrize("is_identified", [False, True])
+def test_mistyped_name_is_reported_once_every_walk_in_is_identified(
+    ana, dee, timeline, is_identified
+):
     ana.synchronize_clocks(dee)
-    message = ana.send_message("de", "gate code 4711")
+    message, _ = (ana.send_message(name, "gate code 4711") for name in ("de", "dee"))
     for _ in range(30):
         timeline.advance(60)
-        ana.receive_all(dee)
-    assert ana.state.get_message_state(message.id) is not WriteState.PENDING
+        if is_identified:
+            ana.receive_all(dee)
+    assert ana.take_events(RecipientUnknown) == [RecipientUnknown(message.id)] * is_identified

@@ -179,6 +179,8 @@ def send_command(
     if expected_state and message.state not in (expected_state, "delivered"):
         if message.is_expired:
             exit_unconfirmed("the message left the node's ring without a receipt")
+        if message.is_recipient_unknown:
+            exit_unconfirmed(f"no known node is named {message.recipient!r}")
         exit_with_timeout(expected_state, timeout_s)
 
 

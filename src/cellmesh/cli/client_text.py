@@ -149,6 +149,7 @@ def format_change(change: Change) -> str:
             )
         case SentMessage():
             state = f"{change.state}, EXPIRED" if change.is_expired else change.state
+            state += ", UNKNOWN RECIPIENT" * change.is_recipient_unknown
             if counts := change.confirmation:
                 state += f", confirmed by {counts.confirmed_count} of {counts.recipient_count}"
             state += ", URGENT" * change.urgent

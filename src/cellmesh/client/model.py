@@ -187,6 +187,7 @@ class SentMessage(Struct, frozen=True, tag="sent_message"):
     idempotency_key: str | None = None
     urgent: bool = False
     confirmation: Confirmation | None = None  # Of a message that was sent with `confirm`.
+    is_recipient_unknown: bool = False  # It is pending, and no known node has that name.
 
 
 class InboxMessage(Struct, frozen=True, tag="message"):

@@ -194,13 +194,17 @@ class NodeClient(_ConnectionOwner):
         state: Literal["acknowledged", "delivered"],
         timeout_s: float | None,
     ) -> SentMessage:
-        """Return the message once it reaches `state` or expires, or as it is at the timeout.
+        """Return the message at `state`, its expiry, an unknown recipient, or the timeout.
 
         Only a direct message, or one with `confirm`, becomes delivered, or expires.
         """
         return self._wait_for_write(
             lambda: self.get_sent_message(message_id),
-            lambda message: message.state in (state, "delivered") or message.is_expired,
+            lambda message: (
+                message.state in (state, "delivered")
+                or message.is_expired
+                or message.is_recipient_unknown
+            ),
             timeout_s,
         )
 

@@ -377,6 +377,9 @@ class NodeApi:
                 case events.MessageExpired(message_id):
                     if self._store.expire_message(views.format_message_id(message_id)):
                         self._notify_message(message_id)
+                case events.RecipientUnknown(message_id):
+                    if self._store.flag_unknown_recipient(views.format_message_id(message_id)):
+                        self._notify_message(message_id)
                 case events.OwnerGone(owner, is_restored=True):
                     late_copies = self._shown_copies.pop(owner, {}).values()
                     for subscriber in self._subscribers:

@@ -226,7 +226,9 @@ class NodeStore(SqliteStore):
             count = message.confirmation.recipient_count
             message = msgspec.structs.replace(message, confirmation=Confirmation(count, count, ()))
         self._write_sent_message(
-            msgspec.structs.replace(message, state=state, is_expired=is_expired)
+            msgspec.structs.replace(
+                message, state=state, is_expired=is_expired, is_recipient_unknown=False
+            )
         )
         return True
 
@@ -257,6 +259,14 @@ class NodeStore(SqliteStore):
         ):
             return False
         self._write_sent_message(msgspec.structs.replace(message, is_expired=True))
+        return True
+
+    def flag_unknown_recipient(self, message_id: str) -> bool:
+        """Return whether the message changed."""
+        message = self.sent_messages.get(message_id)
+        if message is None or message.is_recipient_unknown:
+            return False
+        self._write_sent_message(msgspec.structs.replace(message, is_recipient_unknown=True))
         return True
 
     def _commit(

@@ -16,6 +16,7 @@ from cellmesh.protocol.effects import (
     MessageExpired,
     OwnerGone,
     ReceiptReceived,
+    RecipientUnknown,
     SessionStarted,
     ShutdownCompleted,
 )
@@ -54,5 +55,7 @@ def record_event(recorder: NodeRecorder, time_us: int, event: Event) -> None:
             recorder.record_expiry(time_us, event.message_id)
         case ShutdownCompleted():
             pass  # The host records the stop.
+        case RecipientUnknown():
+            pass  # The message stays pending, so no promise depends on it.
         case _:
             assert_never(event)

@@ -136,6 +136,16 @@ class MessageExpired:
 
 
 @dataclass(frozen=True, slots=True)
+class RecipientUnknown:
+    """No identified node has the name of this pending message's recipient, and none is awaited.
+
+    The message is still sent if such a walk-in appears.
+    """
+
+    message_id: MessageId
+
+
+@dataclass(frozen=True, slots=True)
 class OwnerGone:
     """The owner's state became `gone`, from `alive` or from `catching_up`.
 
@@ -170,6 +180,7 @@ Event = (
     | GapNoticed
     | HistoryReset
     | MessageExpired
+    | RecipientUnknown
     | OwnerGone
     | GoneWithdrawn
     | ShutdownCompleted

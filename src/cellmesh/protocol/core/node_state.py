@@ -209,6 +209,8 @@ class NodeState:
         """Call this at `next_review_us`."""
         self.presence.review_owners(now_us)
         self._gaps.review_holes(self._contact_us, now_us)
+        if (links := self._outbox.list_unreported_links()) and not self._may_lack_walk_in(now_us):
+            self._outbox.report_unknown_recipients(links)
 
     def note_clock(self, mesh_us: int | None, now_us: int) -> int:
         """Take another node's clock, or None if none is heard; return the size of the jump."""

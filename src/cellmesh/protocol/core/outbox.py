@@ -18,7 +18,12 @@ from cellmesh.protocol.core.records import (
     get_chain_id,
 )
 from cellmesh.protocol.core.store import RecordStore
-from cellmesh.protocol.effects import MessageAcknowledged, MessageExpired, ReceiptReceived
+from cellmesh.protocol.effects import (
+    MessageAcknowledged,
+    MessageExpired,
+    ReceiptReceived,
+    RecipientUnknown,
+)
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.values import RING_SIZE, MessageId, WriteRefusedError
 
@@ -68,6 +73,7 @@ class Outbox:
         self._last_numbers: dict[int, int] = {}
         self._run_start: tuple[int, tuple[Link, ...]] | None = None  # Its number and its links.
         self._expired_messages: deque[Message] = deque(maxlen=RING_SIZE)  # Without a receipt.
+        self._reported_links: set[Link] = set()
 
     def get_state(self, link: Link) -> WriteState | None:
         sent = self._sent.get(link)
@@ -133,6 +139,19 @@ class Outbox:
                     continue
                 self._store_sent(msgspec.structs.replace(sent, unsealed=None))
                 self._store.add_message(message._replace(body=body))
+
+    def list_unreported_links(self) -> list[Link]:
+        """Return the messages that wait for an unknown name, unless this boot has reported that."""
+        return [
+            link
+            for link, sent in self._sent.items()
+            if sent.unsealed and link not in self._reported_links
+        ]
+
+    def report_unknown_recipients(self, links: list[Link]) -> None:
+        self._reported_links = {*links, *(self._reported_links & self._sent.keys())}
+        for link in links:
+            self._context.emit_event(RecipientUnknown(self._get_id(link)))
 
     def merge_message(self, message: Message, now_us: int) -> bool:
         """Take an own message from another node; return whether it is from a lost disk."""
