@@ -1,4 +1,4 @@
-# A restored owner shows its own old value (open in part)
+# A restored owner shows its own old value (undecidable in part)
 
 **Found by** the audit, as `own_earlier_write_shown`.
 

@@ -73,22 +73,12 @@ Five seeds were errors of the checker: it did not see a message without a body i
 
 ## Open
 
-- **Writes on two disks are ordered by their stamps, which can be wrong.** Each case needs a lost disk, and a wall clock that is unset or wrong. Each has a mirror
-  with the same inputs and the other true order, so a rule that passes the seed only moves the error.
-  - A write that no contact followed, and then a step of the wall clock (609777, 608152, 770933). The mirror is an old backup with a steadily wrong clock.
-    Letting the present disk win would pass 609777, and lose the later write in that mirror, which needs one fault less.
-  - A backup from before a clockless write's first contact is restored (606654, 770636). The mirror is a wipe, a write and a restart.
-  - Both writes are from lost disks, and the later one was stamped on an undated or paused mesh clock (700948, 710262, 740087, 780431).
+[The third round](wrong-answers.md) traced the rest, and says which cases no node can decide. These remain:
 
-  A disk id in each text cell would decide the first. It changes the stored format, and was not tried.
-- **A gap timeout can end in the seconds after a heal,** or while the holder restarts too often to send (606302, 618306, 511661). The reader has then heard nothing new.
-  The message follows, marked late. The checker still counts it, because the holder is connected at that instant.
+- **A write that no contact followed is dated by a guess** if its wall clock was unset or has stepped, and an earlier write can then win. [Why it stays](wrong-answers.md#not-fixed).
 - **A gap notice came at once for a message that its sender held** (780950). The reader's ring was full of a lost disk's messages. Our guess, not confirmed, is that it
-  held the successor with the low stamp of an undated clock, which the sender had since raised.
-- **The header of a message that waits for a key is not pushed.** If the sender then loses its disk, its acknowledged later messages wait for a gap timeout, which repair
-  can extend by 15 minutes. One run ended during that wait, and counts as `loss_without_gap_notice` (770543).
+  held the successor with the low stamp of an undated clock, which the sender had since raised. The seed no longer fails.
+- **The header of a message that waits for a key is not pushed.** The sender's next channel message then waits for a request: 37 s instead of 2 s in one run. If the sender
+  loses its disk, that message waits for a gap timeout. One run ended during that wait, and counts as `loss_without_gap_notice` (770543).
 - **After three lost disks** of one sender, a reader got one reset notice for two forks, and the checker counts the overtaken message as reordered (720063). It was marked.
-- **An owner that has lost its disk** shows whichever of its old cells a neighbour returns first, until a later one arrives (29 s in a live audit).
-  We tried listing it as `last_known` for the catch-up time. That is over 120 s, so the owner missed the promise of convergence, and we undid it.
-- **A mistyped recipient** is accepted while a walk-in is unidentified, and stays `pending` until the ring evicts it. Ending it earlier would also end a message to a real
-  walk-in that is out of range. Its header is not pushed, so the sender's next channel message waits for a request: 37 s instead of 2 s in one run.
+  The seed no longer fails.

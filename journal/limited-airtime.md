@@ -36,3 +36,25 @@ one message in six. A smaller reserve for routine turns did not help the valley 
 
 **Wrong guess.** That renewals merge into one wave in each direction. Owners' evidence is staggered, so a relay sends bursts of three to seven sets.
 Next to try: one sweep up and down the tree in each period, and no renewal where a relay's oldest evidence shows that the mesh is shallow.
+
+## Retries of a renewal
+
+**Cause.** We printed each repeater's age of the two ends' evidence in the canyon of 25 hops. A renewal crossed about ten hops and ended at one lost frame, and the next came
+4 to 6 minutes later. Two such losses exceed the timeout. The reports at 900 s after a cold start had the same cause.
+
+**Decision.** A peer that gets a renewal sends one too, so its set is an acknowledgement. A relay repeats a renewal up to twice, two laps apart, while a peer repeater's last set still has the old
+evidence. A routine turn now leaves 2.4 turns of airtime instead of 1.5, which pays for the retries: the bucket runs fuller, at the same rate.
+
+At 0.01: runs with false gone reports, and the deliveries made by the end. The first seeds of each mesh chose the values.
+
+| | Canyon of 25 hops, seeds 1, 2, 4 | Seeds 5 to 8 | Line of 8, seeds 1 to 5 | Seeds 6 to 9 |
+|---|---|---|---|---|
+| Before | 3 runs, 269 reports; 61% | 2 runs, 30 reports; 55% | 1 run; 29 of 30 | 1 run; 23 of 24 |
+| Retries alone | 0; 53% | | 0; 24 of 30 | |
+| Retries, and a reserve of 2 | | 0; 49% | 0; 15 of 18 (seeds 1 to 3) | 0; 18 of 24 |
+| **Retries, and a reserve of 2.4** | 0; 48% | 1 run, 1 report; 49% | 0; 29 of 30 | 0; 23 of 24 |
+
+**Cost.** The canyon delivers less, and the line's median position is 2,300 s stale instead of 1,800 s. Two valleys of 40 radios made 72 and 97% of their deliveries, against 78 and 100%.
+
+**Failed.** Waiting for radios' sets too: they seldom have the airtime, so 88 of 91 such retries were needless, and the line delivered 11 of 18. Retrying only from an age of 7 or 8 minutes left 34 reports at the cold start.
+Renewing from 7 minutes instead of 6 left reports in all three variants.

@@ -84,7 +84,10 @@ In 32 random runs with 290 messages and a few lost disks, 10 still had repair tr
 
 A message that only a radio holds, and that no later one links to, is found only by a relay's random sweep. That took over 700 s in one soak seed.
 
-All 32 runs above were quiet after the fixes. With a later transport, three fail:
+All 32 runs above were quiet after the fixes. With later transports, two or three failed at a time:
 
-- In seeds 18 and 29, messages still cross 15 minutes after the last fault. The rings agree 10 minutes later.
-- In seed 7, a returning reader gets a retained message, and no notice that the checker accepts for an earlier one to the same channel, which every ring has evicted. It is not traced.
+- Messages still crossed 15 minutes after the last fault (seeds 18, 27, 29). In seed 27 a radio lacked two headers of the ring, so it kept offering two evicted messages.
+  Each offer is answered with all 128 headers, once in a catch-up time, and 5% of them are lost. It ends, but can take several rounds.
+- A reader gave a gap notice for a message that the sender held (seed 7). The seed passes since [the wait follows repair](wrong-answers.md#fixed).
+
+Seeds 0 to 39 then passed, so none is marked. Other collisions can bring the first back.

@@ -6,10 +6,11 @@ from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.core.records import LOSS, POSITION, STATUS, create_copy
 from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.values import RING_SIZE
+from tests.support.protocol_stack import ProtocolStack
 
 HOUR_S = 3600
 GAP_TIMEOUT_S = 480
-OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/core.md#open")
+OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/wrong-answers.md")
 
 
 def write_version(owner, kind, index):
@@ -115,11 +116,17 @@ def test_request_of_a_session_gets_no_message_of_a_sibling_branch(ana, ben, cho)
     assert list_answers(ben, cho, ana) == missing
 
 
-@OPEN_BUG
-def test_wiped_owner_shows_no_earlier_status_before_the_later_one_returns(ana):
-    earlier, _ = (write_version(ana, STATUS, index) for index in range(2))
+@pytest.mark.parametrize("has_later_write", [False, True])
+def test_wiped_owner_shows_the_last_status_that_it_hears(ana, has_later_write):
+    """Both runs have the same empty disk and input, until the later write's holder returns."""
+    earlier = write_version(ana, STATUS, 0)
+    later = write_version(ana, STATUS, 1) if has_later_write else earlier
     ana.wipe().merge_records(earlier)
-    assert STATUS not in ana.view_owner(ana).cells
+    view = ana.view_owner(ana).cells[STATUS]
+    assert (view.copy.value, view.value_age_us) == (earlier.value, None)
+    ana.timeline.advance(HOUR_S)
+    ana.merge_records(later)
+    assert ana.view_owner(ana).cells[STATUS].copy.value == later.value
 
 
 @pytest.mark.parametrize("is_clock_stepped", [False, pytest.param(True, marks=OPEN_BUG)])
@@ -173,14 +180,21 @@ def test_restored_status_without_a_clock_or_contact_yields_to_its_successor(ana,
     assert ben.get_cell(ana, STATUS).value == later.value
 
 
-@OPEN_BUG
-def test_later_status_of_two_lost_disks_wins_although_its_mesh_had_no_clock(ana, ben):
-    earlier = write_version(ana, STATUS, 0)
-    ana.wall_clock_error_s = None
-    later = write_version(ana.wipe(), STATUS, 1)
-    ana.wipe().synchronize_clocks(ben)
-    ana.merge_records(later, earlier)
-    assert ana.get_cell(ana, STATUS).value == later.value
+def test_dated_status_of_a_lost_disk_outranks_an_undated_one(provisionings):
+    """Both orders of the two writes leave the same two records, so no rule is right in both."""
+
+    def write_statuses(undated_s):
+        owner, cells = ProtocolStack(provisionings["ana"]), set()
+        for time_s, text in sorted([(200, "dated"), (undated_s, "undated")]):
+            owner.timeline.advance(time_s - owner.timeline.now_us / SECOND_US)
+            owner.wall_clock_error_s = 0 if text == "dated" else None
+            cells.add(owner.wipe().write_status(text))
+        return owner.wipe(), cells
+
+    (_, other_cells), (owner, cells) = write_statuses(100), write_statuses(300)
+    assert cells == other_cells
+    owner.merge_records(*cells)
+    assert owner.get_cell(owner, STATUS).value == "dated"
 
 
 @pytest.mark.parametrize("kind", [POSITION, STATUS])

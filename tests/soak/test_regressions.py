@@ -539,8 +539,9 @@ def test_text_from_the_next_boot_does_not_complete_a_shutdown_notice(start_mesh,
     assert mesh.get_owner("ridge", "ana").state is not OwnerState.GONE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/core.md#open")
-def test_no_gap_notice_if_the_holder_starts_just_before_the_timeout(start_mesh):
+def test_message_follows_its_gap_notice_if_the_holder_starts_just_before_the_timeout(start_mesh):
+    """The holder has sent nothing by then, so the reader has the inputs of a run without it."""
+
     def block_reader():
         mesh = start_mesh(duration_s=1800)
         open_stream(mesh)
@@ -552,7 +553,12 @@ def test_no_gap_notice_if_the_holder_starts_just_before_the_timeout(start_mesh):
     reference.wait_until(lambda: reference.read_inbox("ben"), 480, 0.5)
     mesh.advance_to(reference.now_us - 1_000_000)
     mesh.apply_action("start", ["cho"])
-    assert mesh.finish().violations == []
+    frames = mesh.capture_frames()
+    mesh.advance_to(reference.now_us)
+    assert mesh.get_index("cho") not in {frame.sender for frame in frames}
+    assert describe_inbox(mesh, "ben") == describe_inbox(reference, "ben") == ["gap", "later"]
+    mesh.wait_until(lambda: "lost" in read_texts(mesh, "ben"), 300)
+    assert mesh.read_inbox("ben")[-1].event.is_late
 
 
 def test_late_identity_of_a_shown_walk_in_does_not_postpone_its_gone_report(

@@ -1,0 +1,60 @@
+# The last wrong answers of the fault search
+
+**Problem.** 8 of 10,080 fresh seeds gave a wrong answer, and earlier rounds had left about 15 more. We replayed all of them; 14 still failed. For each we printed
+the owner's stores beside the reader's copies, or the reader's ring at each gap notice. A seed fails only on the commit that found it, so each cause has a test of its own.
+
+## Fixed
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 706074, 740087 | A reader's proof of a cell passed to any version with a higher stamp. After a lost disk and a lagging clock, that was an earlier write | The reader knows when the owner last named the held version. A version that is stamped before that is from another disk, so it is `last_known` until a later row names it |
+| 304091 | A restored write was dated on today's clock, which was 2 s ahead of the one that had stamped its successor | It is dated 5 s earlier, but not before its boot |
+| 770636, in part | A write without a wall clock stayed undated until the second frame after the boot | The first frame's clock dates it |
+| 710294 | A wiped walk-in wrote its identity again, and a reader restarted its gone timeout when that arrived | Only the first identity starts the timeout |
+| 701139 | Radios took a relaying radio's turn as proof that the relays had a shutdown notice. No repeater had heard it, and that radio crashed | Where repeaters are heard, a radio offers a notice until one of them has it |
+| 712821 | Under a backlog, repair was filling the ring's other holes. Those answers were too young to count as a sign of a holder | Any message that fills a hole extends the wait |
+| 704771 | The wait for a returning holder is limited to 15 minutes, and the wait for the sender itself had used them up | The limit counts from when the sender last held the message |
+| An audit | A wiped owner got its status back, but not its emergency: a backlog starved the repair of cells. Its rows then named other texts, so restarted readers showed neither | A relay that hears such a row of a newly booted owner returns its texts |
+
+On the commit that found them, with the fixes of the core alone, 706074, 740087, 304091, 710294 and 704771 give no wrong answer. 770636 fails with other collisions, as in the last table. 712821 fails 390 s later, at a heal.
+
+**A gone report 0.3 ms after a frame** was the checker's error. The timer had run 9.7 ms before the frame, and the report waited for its sync. A node takes no input
+during a sync, so it accepted the frame afterwards, and withdrew the report. The checker took a frame's arrival for its acceptance.
+
+| Option | Why not |
+|---|---|
+| Report without a sync | Any other record in the same effects delays the report alike |
+| Sync first, and report at a second timer | The same, though less often |
+| Ignore the frames of the last 50 ms | It would miss a report that a frame itself causes, which was a real bug (618846) |
+| **Order the frame after the report only if it arrived within that sync, and a withdrawal follows it** | Chosen. An earlier frame, or the connection, still makes the report false |
+
+**A mistyped recipient** stayed `pending` in silence. The sender now sets `is_recipient_unknown` once a new send to that name would be refused, and `send --wait` ends.
+We did not expire the message: a real walk-in that appears later still gets it, and `is_expired` promises that the ring has moved on.
+
+## Undecidable
+
+In each row, the node has the same disk, clocks and frames in both runs, and the promises need different answers. Each test asserts what cellmesh does.
+
+| Case | The other run | Why no delay or extra field helps |
+|---|---|---|
+| A wiped owner shows an earlier value of its own | The later write was never made | Its only holder can be away for any time, and the other run must converge in 120 s |
+| A whole directory is replaced by a copy | Every node was switched off at the copy | [No disk has a trace of the later write](bug-restored-owner-shows-old-value.md) |
+| A gap notice just after the holder starts, or after a heal | The holder never returns | It has sent nothing yet, and the other run must not block later messages for ever |
+| Two lost disks, of which one wrote on a clock that no wall clock had set | The two writes in the other order | Both orders leave equal records, and neither disk knew of the other. Only ages could tell, and a holder's restart loses them |
+| A replay at a node whose clock is behind shows an old value, or too low an age (700325) | The node was wiped at the time of the recording | [Only an answer from each owner to each reader would](bug-replay-shows-old-value.md) |
+
+The checker cannot know what a node could see, so it still counts the last three in a run. We added no exemption, and the search therefore finds a few in 10,000 seeds.
+
+## Not fixed
+
+These need a lost disk, and a wall clock that is unset or has stepped. With today's records each has a mirror with the same inputs, but more data would decide them.
+
+| Seeds | Case | Mirror | What would decide it |
+|---|---|---|---|
+| 715443, 770636, 1136 with `--fire-day` | A backup from between a clockless write and the first frame is restored, and that write wins | A wipe, a write and a restart before the first frame | Each version names the undated writes that precede it |
+| 609777, 800312 | The wall clock steps between such a write and the next boot, and the write loses | An old backup of a radio whose clock is steadily wrong | Each version has its wall time |
+| 712270 | A jump of the mesh clock raised a lost write above a later one, and the owner restarted | The lost write was the later one | Each version names its disk |
+
+We designed, and did not build, one cell that lists the boots whose writes have been dated. The owner would have to withhold its write until it knows that it has the newest such list,
+which it never does, and every boot without a wall clock would send one. A list in each version is the ancestor list that the [core](core.md) removed, and rows have no room for it.
+`cellmesh restore` into the same directory is not affected, because it keeps the newest own cells.
