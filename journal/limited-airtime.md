@@ -56,5 +56,5 @@ At 0.01: runs with false gone reports, and the deliveries made by the end. The f
 
 **Cost.** The canyon delivers less, and the line's median position is 2,300 s stale instead of 1,800 s. Two valleys of 40 radios made 72 and 97% of their deliveries, against 78 and 100%.
 
-**Failed.** Waiting for radios' sets too: they seldom have the airtime, so 88 of 91 such retries were needless, and the line delivered 11 of 18. Retrying only from an age of 7 or 8 minutes left 34 reports at the cold start.
-Renewing from 7 minutes instead of 6 left reports in all three variants.
+**Failed.** Waiting for radios' sets too: they seldom have the airtime, so 88 of 91 such retries were needless, and the line delivered 11 of 18. Retrying only from an age of 7 or 8 minutes left 34 reports at the cold start; from 9 left none, but the line delivered 16 of 30.
+Renewing from 7 minutes instead of 6 left reports in all four variants.

@@ -1,6 +1,6 @@
 # The last wrong answers of the fault search
 
-**Problem.** 8 of 10,080 fresh seeds gave a wrong answer, and earlier rounds had left about 15 more. We replayed all of them; 14 still failed. For each we printed
+**Problem.** 8 of 10,080 fresh seeds gave a wrong answer, and earlier rounds had left others. We replayed 26 seeds, and 13 still failed. For each we printed
 the owner's stores beside the reader's copies, or the reader's ring at each gap notice. A seed fails only on the commit that found it, so each cause has a test of its own.
 
 ## Fixed
