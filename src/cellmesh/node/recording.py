@@ -16,6 +16,7 @@ from cellmesh.protocol.effects import (
     MessageExpired,
     OwnerGone,
     ReceiptReceived,
+    RecipientUnknown,
     RosterChanged,
     SessionStarted,
     ShutdownCompleted,
@@ -57,5 +58,7 @@ def record_event(recorder: NodeRecorder, time_us: int, event: Event) -> None:
             recorder.record_roster_change(time_us, event.address, event.stamp, event.channels)
         case ShutdownCompleted():
             pass  # The host records the stop.
+        case RecipientUnknown():
+            pass  # The message stays pending, so no promise depends on it.
         case _:
             assert_never(event)
