@@ -13,16 +13,14 @@ from cellmesh.protocol.core.rows import TICK_US
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, Item, LivenessSet, Rows
 
-# journal/bug-false-gone.md has the measurements behind these.
+# journal/bug-false-gone.md and journal/price-of-liveness.md have the measurements behind these.
 UNIT_RISK_AGE_STEPS = 6  # With older evidence, a reader that is cut off soon reports falsely.
 MAX_AGE_STEPS = 12  # Also stands for no evidence.
 # The audiences. On a single path, evidence has many hops to go, so its risk rises early.
 SINGLE_PATH, PARALLEL_PATHS = range(2)
-PARALLEL_DOUBLING_STEPS = 1.0
-PARALLEL_MISS_SHARE = 0.55
-DOUBLING_STEPS = np.array([[1.5], [PARALLEL_DOUBLING_STEPS]])
-MISS_SHARES = np.array([[0.63], [PARALLEL_MISS_SHARE]])  # Of the weakest readers, in one turn.
-HEARTBEAT_GAIN = 2  # From this risk, an owner gets a heartbeat row of its own.
+DOUBLING_STEPS = np.array([[1.5], [1.0]])
+MISS_SHARE = 0.63  # Of the weakest readers, in one turn.
+HEARTBEAT_GAIN = 1.4  # From this risk, an owner gets a heartbeat row of its own.
 UNHEARD_RISK = 0.5  # Of an owner without evidence, whose first row will go out as a new fix.
 
 
@@ -52,7 +50,7 @@ class ExpiryRisks:
                     steps[address] = max(steps[address], tick * TICK_US / LIVENESS_STEP_US)
         addresses = np.flatnonzero(steps > self._step - MAX_AGE_STEPS)
         gains = self._risks[:, addresses] - _compute_risks(self._step - steps[addresses])
-        self._risks[:, addresses] -= np.maximum(0, gains) * (1 - MISS_SHARES**exposure)
+        self._risks[:, addresses] -= np.maximum(0, gains) * (1 - MISS_SHARE**exposure)
 
     def note_unheard_owners(self, addresses: NDArray[np.intp]) -> None:
         """Otherwise each radio that is switched on would call for a round of sets."""

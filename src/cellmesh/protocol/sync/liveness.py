@@ -31,7 +31,7 @@ SAFE_AGE_STEPS = 4  # Newer sets are sent less often: the rows have brought near
 # range would report owners as gone after half of the timeout.
 URGENT_AGE_STEPS = 6
 MIN_GAIN_PER_BIT = 0.1  # The expiry risk that a set without ages must remove.
-PARALLEL_GAIN_PER_BIT = 0.3  # The same among many relays, where each bit displaces a part of a fix.
+PARALLEL_GAIN_PER_BIT = 0.2  # The same among many relays, where each bit displaces a part of a fix.
 EXCEPTION_SIZE_BITS = 5  # Beside the logarithm of the distance to the previous one.
 LAG_SIZE_BITS = 3  # Of those. A set in which no exception has a lag omits them.
 HEADER_SIZE_BITS = 28

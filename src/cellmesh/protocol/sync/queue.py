@@ -17,7 +17,7 @@ PATH_SEND_COUNT = 14
 MIN_PATH_RETRY_COUNT = 2
 URGENT_EXPOSURE = 6.0  # Twice the limit of a message.
 FRONT_EXPOSURE = 0.7  # Below this, no near relay has sent the record, so its spread ends here.
-ASTRAY_SHARE = 0.5
+ASTRAY_SHARE = 0.5  # Of its limit, for a message that only fills the stores of other relays.
 FRESH_ROUNDS = 20  # A pushed record that is younger than this goes before the answers.
 
 

@@ -37,8 +37,7 @@ UNCHANGED_WEIGHT = 0.03  # Of a full row that only lets restarted readers vouch 
 STILL_WEIGHT = 0.35  # The same for an unchanged position, while a reader has just returned.
 NEIGHBOUR_GAIN = 1.6  # A row beside another costs half as much, so it may go along with that one.
 AGEING_FACTOR = 0.5  # Applies over a cycle, by which time a row is about to be replaced.
-LIFETIME_EXPONENT = 1.0
-MAX_FIRST_LIFETIME = 2.0
+MAX_FIRST_LIFETIME = 2.0  # The most that the age of a position adds to its lag when it is new.
 REQUESTED_LAG = 0.5
 ECHO_LAG = 0.3  # Of a repeated report. One send takes it to about `DUE_LAG`.
 DUE_LAG = 0.03  # A fix has less after two exposures, and is then a mere repeat.
@@ -222,9 +221,7 @@ class RowSelector:
         if position is None or self.is_single_path:
             return 1
         age_us = max(0, tick * TICK_US - position.stamp * 1_000)
-        return float(
-            (1 + min(age_us / self._grid.cycle_us, MAX_OVERDUE_CYCLES)) ** LIFETIME_EXPONENT
-        )
+        return 1 + min(age_us / self._grid.cycle_us, MAX_OVERDUE_CYCLES)
 
     def _add_overdue_lags(self, new_rows: Sequence[Row], now_us: int) -> None:
         """Weigh a cell by the reports that did not get here, or distant owners would starve."""
