@@ -444,7 +444,7 @@ class Presence:
             proof_us = proofs_us[kind][address]
             if text_mask >> kind & 1:
                 proof_us = max(proof_us, proofs_us[TELEMETRY][address])
-            if proof_us < max(since_us, self._min_proofs_us.get((address, kind), 0)):
+            if proof_us < max(since_us, self._min_proofs_us.get((address, kind), since_us)):
                 self._vouched_masks[address] &= ~(1 << kind)
             else:
                 self._vouched_masks[address] |= 1 << kind
