@@ -8,7 +8,9 @@ from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.recipients import FIRST_CHANNEL_CODE, FIRST_HASHED_CODE, FIRST_NAME_CODE
 from cellmesh.protocol.core.records import POSITION, ROW_KINDS, TELEMETRY, Cell, Message, Receipt
 from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, build_row
+from cellmesh.protocol.key_tree import LABEL_SIZE_BYTES, list_subsets
 from cellmesh.protocol.provisioning import KEY_SIZE_BYTES, MAX_NODE_COUNT, NodeKind
+from cellmesh.protocol.signatures import SIGNATURE_SIZE_BYTES
 from cellmesh.protocol.text import compress_text
 from cellmesh.protocol.values import (
     MAX_TEMPERATURE_C,
@@ -134,6 +136,15 @@ class ItemGenerator:
                 channels = self._draw_tuple(lambda: rng.choice(("#all", "#" + self._draw_text())))
                 key = rng.choice((rng.randbytes(KEY_SIZE_BYTES), bytes(KEY_SIZE_BYTES)))
                 return self._draw_text(), rng.choice(list(NodeKind)).value, channels, key
+            case records.ROSTER:
+                name, node_kind, channels, key = self._draw_value(records.MEMBER)
+                identity = rng.choice((None, (name, node_kind, key)))
+                signature = rng.randbytes(SIGNATURE_SIZE_BYTES)
+                return self._draw_tuple(self._draw_text), channels, identity, signature
+            case records.REVOCATION:
+                revoked = tuple(sorted(set(self._draw_tuple(self._draw_address, 1))))
+                copies = rng.randbytes(LABEL_SIZE_BYTES * len(list_subsets(revoked)))
+                return revoked, self._draw_integer(), copies, rng.randbytes(SIGNATURE_SIZE_BYTES)
             case records.FORK:
                 return self._draw_session()[1]
             case records.LOSS:

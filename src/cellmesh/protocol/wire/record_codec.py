@@ -179,7 +179,7 @@ def _read_cell(reader: BitReader, network: Network, context: RecordContext) -> C
     kind = _read_kind(reader)
     stamp = _read_stamp(reader, context.time_ms)
     if kind in MEMBERSHIP_KINDS:
-        return Cell(owner, kind, stamp, read_membership(reader, network, owner, kind))
+        return Cell(owner, kind, stamp, read_membership(reader, network, kind))
     if kind in PLACE_KINDS:
         return Cell(owner, kind, stamp, read_place(reader, network))
     if kind != END:

@@ -34,12 +34,12 @@ def write_membership(writer: BitWriter, network: Network, cell: Cell) -> None:
         for name in names:
             write_text(writer, name)
         _write_channels(writer, network, channels)
-        if identity is not None:
+        if writer.write_flag(identity is not None):
             _write_identity(writer, *identity)
         writer.write_bytes(signature)
 
 
-def read_membership(reader: BitReader, network: Network, owner: int, kind: int) -> tuple[Any, ...]:
+def read_membership(reader: BitReader, network: Network, kind: int) -> tuple[Any, ...]:
     """Return the value of a cell of one of `MEMBERSHIP_KINDS`."""
     if kind == MEMBER:
         name, node_kind, public_key = _read_identity(reader)
@@ -53,7 +53,7 @@ def read_membership(reader: BitReader, network: Network, owner: int, kind: int) 
     return (
         tuple(read_text(reader) for _ in range(reader.read_unsigned(0, MAX_NAME_COUNT))),
         _read_channels(reader, network),
-        None if owner in network.roster else _read_identity(reader),
+        _read_identity(reader) if reader.read_flag() else None,
         reader.read_bytes(SIGNATURE_SIZE_BYTES),
     )
 
