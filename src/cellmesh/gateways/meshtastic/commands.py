@@ -55,7 +55,7 @@ def execute_packet(node: NodeClient, packet: Any, channels: Sequence[str] | None
     """Return the write that the `MeshPacket` caused, if any. `channels` are the handshake's."""
     port_number = packet.decoded.portnum
     if command := parse_command(packet):
-        return _execute_command(node, packet, command)
+        return _execute_command(node, packet, command, channels)
     if port_number in TEXT_PORT_NUMBERS:
         return _send_text(node, packet, channels)
     if port_number == PortNumber.WAYPOINT_APP:
@@ -76,17 +76,21 @@ def describe_deviation(packet: Any, write: Write | None) -> str | None:
     return None
 
 
-def _execute_command(node: NodeClient, packet: Any, command: TextCommand) -> Write:
+def _execute_command(
+    node: NodeClient, packet: Any, command: TextCommand, channels: Sequence[str] | None
+) -> Write:
     if command.name == "clear":
         return node.clear_emergency()
     key = create_idempotency_key(packet.id)
     if command.name == "order":
-        return node.send_message(_get_recipient(node, packet), command.text, key, confirm=True)
+        return node.send_message(
+            _get_recipient(node, packet, channels), command.text, key, confirm=True
+        )
     text = truncate_text(command.text, MAX_EMERGENCY_SIZE_BYTES)
     write = node.set_emergency(text)
     if text != command.text:  # A call for help is not refused for its length.
         whole_text = truncate_text(command.text, MAX_MESSAGE_SIZE_BYTES)
-        _send_alert(node, _get_recipient(node, packet), whole_text, whole_text, key)
+        _send_alert(node, _get_recipient(node, packet, channels), whole_text, whole_text, key)
     return write
 
 
