@@ -120,7 +120,7 @@ def test_interrupted_creation_continues_only_with_its_own_scenario(
         request = MeshRequest(scenario_source, None, {}, None)
         entry_points.run_mesh(DataDirectory(tmp_path / "mesh"), request, 1, None, None)
 
-    monkeypatch.setattr(entry_points, "_configure_process", lambda: None)
+    monkeypatch.setattr(entry_points, "configure_process", lambda: None)
     monkeypatch.setattr(entry_points, "write_mesh", interrupt_creation)
     scenario = write_scenario(tmp_path)
     with pytest.raises(InterruptedError):

@@ -12,7 +12,7 @@ import pytest
 
 from cellmesh.client.directory import DataDirectory
 from cellmesh.live import remote_listener
-from cellmesh.live.entry_points import _run_until_signal, run_mesh
+from cellmesh.live.entry_points import run_mesh, run_until_signal
 from cellmesh.live.mesh_directory import MeshRequest
 from cellmesh.live.processes import ChildProcess
 from cellmesh.simulation.forking import fork_process
@@ -99,7 +99,7 @@ def test_signal_is_not_lost_during_a_timeout():
                     await asyncio.sleep(5)
         pytest.fail("the signal did not cancel the task")
 
-    _run_until_signal(run_main())
+    run_until_signal(run_main())
 
 
 def test_cancellation_is_not_lost_when_a_child_exits_at_the_same_time():

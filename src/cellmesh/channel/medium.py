@@ -174,6 +174,11 @@ class Medium:
             >= self._miss_probability * KEY_RANGE
         )
 
+    def is_locked(self, now_us: int, node: int) -> bool:
+        """Return whether the receiver of `node` has detected the preamble of a frame on the air."""
+        self.advance_to(now_us)
+        return bool(self._locked_until_us[node] > now_us)
+
     def partition_nodes(self, now_us: int, nodes: Iterable[int]) -> None:
         """Move `nodes` into a new group, which neither hears nor disturbs any other."""
         self._assign_group(now_us, list(nodes), int(self._groups.max()) + 1)

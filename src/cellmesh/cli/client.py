@@ -128,6 +128,8 @@ def nodes_command(data_directory: Path, node_name: str | None, as_json: bool) ->
             print_json(status)
         else:
             click.echo(client_text.format_processes(status))
+            if status.overload_warning:
+                click.echo(f"warning: {status.overload_warning}", err=True)
         return
     with NodeClient(data_directory, node_name) as client:
         nodes = client.list_nodes()

@@ -42,6 +42,8 @@ COMMAND_MODULES = {
     "backup": "backup",
     "restore": "backup",
     "gateway": "gateway",
+    "provision": "serial_node",
+    "node": "serial_node",
 }
 
 

@@ -36,6 +36,13 @@ MAX_SPEED = 1000
     help="Divide a new mesh's nodes among so many machines, this one included.",
 )
 @click.option("--listen", metavar="HOST:PORT", help="Where the other machines connect.")
+@click.option(
+    "--modem",
+    "modem_names",
+    metavar="NAME",
+    multiple=True,
+    help="Emulate this node's serial modem, for `cellmesh node`, instead of running the node.",
+)
 def up_command(
     scenario_source: str | None,
     data_directory: Path,
@@ -44,6 +51,7 @@ def up_command(
     assignments: tuple[str, ...],
     share_count: int | None,
     listen: str | None,
+    modem_names: tuple[str, ...],
 ) -> None:
     """Run a live mesh until it is stopped.
 
@@ -70,6 +78,10 @@ def up_command(
         click.echo(f"Node sockets: {directory.socket_directory}/ADDRESS.sock")
         if address:
             click.echo(f"Listening for other machines on {address}")
+        for node in sorted(set(map(directory.read_manifest().get_address, modem_names))):
+            name = status.nodes[node].name
+            click.echo(f"Emulated modem of {name}: {directory.get_modem_port_path(node)}")
+            names = [each for each in names if each != name]
         if names:
             target = shlex.join(["--data-directory", str(data_directory), "--node", names[-1]])
             click.echo(f"Try: cellmesh nodes {target}")
@@ -77,4 +89,5 @@ def up_command(
         click.echo("Press Ctrl-C to stop.")
 
     request = MeshRequest(scenario_source, protocol, parse_options(assignments), share_count)
-    run_mesh(directory, request, speed, parse_address(listen) if listen else None, report_ready)
+    listen_address = parse_address(listen) if listen else None
+    run_mesh(directory, request, speed, listen_address, report_ready, modem_names)

@@ -39,11 +39,15 @@ class DataDirectory:
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self.path = Path(path).absolute()
         self.manifest_path = self.path / "mesh.json"
+        self.radio_path = self.path / "radio.json"  # Only in the output of `cellmesh provision`.
         self.socket_directory = self.path / "sockets"
         self.control_socket_path = self.socket_directory / "control.sock"
 
     def get_node_socket_path(self, address: int) -> Path:
         return self.socket_directory / f"{address}.sock"
+
+    def get_modem_port_path(self, address: int) -> Path:
+        return self.socket_directory / f"{address}.tty"
 
     def get_store_directory(self, address: int) -> Path:
         return self.path / "nodes" / str(address)

@@ -216,3 +216,4 @@ class MeshStatus(Struct, frozen=True):
     channel_pid: int | None
     transmission_counts: TransmissionCounts
     nodes: list[NodeProcess]
+    overload_warning: str | None = None  # Set while a machine is too slow for the mesh.

@@ -86,10 +86,12 @@ def resolve_addresses(
 
 def _list_mesh_paths(directory: DataDirectory, manifest: Manifest) -> list[Path]:
     root = directory.path
-    for name in (KEYS_NAME, TIME_NAME, SCENARIO_NAME) if manifest.share == 0 else ():
+    is_launcher = manifest.share == 0 and not directory.radio_path.exists()
+    for name in (KEYS_NAME, TIME_NAME, SCENARIO_NAME) if is_launcher else ():
         (root / name).stat()  # The launcher cannot resume without it.
     return [
         *(root / name for name in (*SCENARIO_STATE_NAMES, KEYS_NAME, LEAD_NAME)),
+        directory.radio_path,
         *sorted(path for path in root.glob(f"{SCENARIO_NAME}/**/*") if path.is_file()),
         *sorted(
             path

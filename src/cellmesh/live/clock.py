@@ -24,6 +24,13 @@ class MeshClock:
     def to_real_duration_s(self, mesh_duration_us: int) -> float:
         return mesh_duration_us / 1e6 / self.speed
 
+    def compute_delay_s(self, time_us: int) -> float:
+        """Return the real time until `time_us`, which is negative if that has passed."""
+        return self.to_real_duration_s(time_us - self.read_us())
+
+    async def sleep_until(self, time_us: int) -> None:
+        await asyncio.sleep(self.compute_delay_s(time_us))
+
 
 class MeshTimer:
     """Calls `callback` once for each `set_deadline`, which replaces the previous deadline."""

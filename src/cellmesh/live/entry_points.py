@@ -5,7 +5,7 @@ import contextlib
 import logging
 import os
 import signal
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Sequence
 from typing import Any
 
 from cellmesh.client.directory import DataDirectory
@@ -15,14 +15,17 @@ from cellmesh.live.api_server import MAX_CONNECTION_COUNT
 from cellmesh.live.launcher import Launcher
 from cellmesh.live.log_handler import NonBlockingHandler
 from cellmesh.live.mesh_directory import (
+    SCENARIO_NAME,
     MeshRequest,
     begin_creation,
     create_mesh,
     load_mesh,
     lock_directory,
+    verify_not_provisioned,
     verify_restore_complete,
     write_mesh,
 )
+from cellmesh.live.modem.emulator_agent import resolve_modem_nodes
 from cellmesh.live.remote_agent import RemoteAgent
 from cellmesh.live.remote_listener import MAX_HANDSHAKE_COUNT
 from cellmesh.simulation.forking import raise_open_file_limit
@@ -36,10 +39,14 @@ def run_mesh(
     speed: float,
     listen_address: Address | None,
     report_ready: Callable[[MeshStatus, Address | None], None],
+    modem_names: Sequence[str] = (),
 ) -> None:
     """Run until SIGINT, SIGTERM or SIGHUP. `report_ready` gets the address that is listened on."""
-    _configure_process()
+    configure_process()
+    verify_not_provisioned(directory)
     new_mesh = None if directory.manifest_path.exists() else create_mesh(request)
+    if new_mesh:  # Before anything is written.
+        resolve_modem_nodes(new_mesh, modem_names, speed, request.scenario_source)
     share_count = (new_mesh.manifest if new_mesh else directory.read_manifest()).share_count
     if (share_count > 1) != (listen_address is not None):
         raise InputError(
@@ -61,8 +68,9 @@ def run_mesh(
             mesh = new_mesh
         else:
             mesh = load_mesh(directory, request)
-        launcher = Launcher(directory, mesh, speed)
-        _run_until_signal(
+        modem_nodes = resolve_modem_nodes(mesh, modem_names, speed, directory.path / SCENARIO_NAME)
+        launcher = Launcher(directory, mesh, speed, modem_nodes)
+        run_until_signal(
             launcher.run(remote_access, lambda status: report_ready(status, bound_address)),
             launcher.request_stop,
         )
@@ -70,13 +78,14 @@ def run_mesh(
 
 def host_share(directory: DataDirectory, share: int, address: Address, token: str) -> None:
     """Run until the launcher stops the mesh, or until SIGINT, SIGTERM or SIGHUP."""
-    _configure_process()
+    configure_process()
+    verify_not_provisioned(directory)
     with lock_directory(directory):
         verify_restore_complete(directory)
-        _run_until_signal(RemoteAgent(directory, share).run(address, token))
+        run_until_signal(RemoteAgent(directory, share).run(address, token))
 
 
-def _configure_process() -> None:
+def configure_process() -> None:
     os.umask(PRIVATE_UMASK)
     logging.basicConfig(
         format="%(asctime)s %(message)s",
@@ -86,7 +95,7 @@ def _configure_process() -> None:
     )
 
 
-def _run_until_signal(
+def run_until_signal(
     main: Coroutine[None, None, None], request_stop: Callable[[], None] = lambda: None
 ) -> None:
     """A signal calls `request_stop` and cancels `main`.

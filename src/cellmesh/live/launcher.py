@@ -26,6 +26,8 @@ from cellmesh.live.channel_process import run_channel
 from cellmesh.live.clock import MeshClock
 from cellmesh.live.mesh_directory import StoredMesh, TimeCheckpoint
 from cellmesh.live.messages import Assignment, Dismiss, Message
+from cellmesh.live.modem.emulator_agent import run_emulator_agent
+from cellmesh.live.overload import OverloadMonitor
 from cellmesh.live.player import ScenarioPlayer, log_action_errors
 from cellmesh.live.processes import ChildProcess
 from cellmesh.live.remote_listener import RemoteListener
@@ -59,7 +61,15 @@ class _FirstBoot:
 
 
 class Launcher:
-    def __init__(self, directory: DataDirectory, mesh: StoredMesh, speed: float) -> None:
+    def __init__(
+        self,
+        directory: DataDirectory,
+        mesh: StoredMesh,
+        speed: float,
+        modem_nodes: Sequence[int] = (),
+    ) -> None:
+        """Each of `modem_nodes` gets a modem emulator instead of a node process."""
+        self._modem_nodes = modem_nodes
         self._directory = directory
         self._mesh = mesh
         self._manifest = mesh.manifest
@@ -80,6 +90,7 @@ class Launcher:
         self._listener = RemoteListener(self._manifest, router, clock, self._create_assignment)
         self._server = ApiServer(ControlRequest, self._handle_request)
         self._channel_pid: int | None = None
+        self._overload_monitor = OverloadMonitor(router, speed)
 
     def request_stop(self) -> None:
         """Make the cancellation of `run` end the nodes of the other machines too."""
@@ -91,17 +102,19 @@ class Launcher:
         report_ready: Callable[[MeshStatus], None],
     ) -> None:
         """Run until cancelled. `remote_access` is the listener for other machines and its token."""
-        local_nodes = self._manifest.list_share_addresses(0)
+        local_nodes = sorted(set(self._manifest.list_share_addresses(0)) - set(self._modem_nodes))
         agent_count = math.ceil(len(local_nodes) / MAX_NODE_COUNT_PER_AGENT)
-        first_boots = [_FirstBoot() for _ in range(agent_count)]
+        nodes_by_agent = [local_nodes[index::agent_count] for index in range(agent_count)]
+        nodes_by_agent += [[node] for node in self._modem_nodes]
+        first_boots = [_FirstBoot() for _ in nodes_by_agent]
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._supervise_channel())
-                for index, first_boot in enumerate(first_boots):
-                    nodes = local_nodes[index::agent_count]
+                for nodes, first_boot in zip(nodes_by_agent, first_boots, strict=True):
                     tasks.create_task(self._supervise_agent(nodes, first_boot))
                 tasks.create_task(self._wall_clock.renew_lease())
                 tasks.create_task(self._player.pending_items.store_removals())
+                tasks.create_task(self._overload_monitor.review_windows())
                 if remote_access:
                     tasks.create_task(self._listener.serve_agents(*remote_access))
                 for first_boot in first_boots:
@@ -168,9 +181,11 @@ class Launcher:
                 first_boot.errors.set_result(list(itertools.chain(*result.result())))
 
         assignment = self._create_assignment(0, nodes)
+        run_emulator = partial(run_emulator_agent, self._mesh.scenario.settings.radio)
+        run_agent = run_emulator if nodes[0] in self._modem_nodes else run_local_agent
         process = ChildProcess(
             "an agent",
-            partial(run_local_agent, self._directory, assignment, self._clock),
+            partial(run_agent, self._directory, assignment, self._clock),
             handle_message,
         )
         session = AgentSession(process.link, nodes)
@@ -234,4 +249,5 @@ class Launcher:
             self._channel_pid,
             router.transmission_counts,
             nodes,
+            self._overload_monitor.warning,
         )

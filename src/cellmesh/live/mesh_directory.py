@@ -130,6 +130,11 @@ def verify_restore_complete(directory: DataDirectory) -> None:
         )
 
 
+def verify_not_provisioned(directory: DataDirectory) -> None:
+    if directory.radio_path.exists():
+        raise InputError(f"{directory.path} holds one provisioned radio; use `cellmesh node`")
+
+
 def begin_creation(directory: DataDirectory, request: MeshRequest, is_first_claim: bool) -> None:
     """Refuse to complete another command's interrupted creation with the default scenario."""
     if directory.get_store_directory(0).parent.exists():

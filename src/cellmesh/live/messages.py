@@ -25,6 +25,7 @@ class Transmit(_Message):
 class SenseCarrier(_Message):
     node: int
     time_us: int
+    uses_cad: bool = True  # Otherwise the result is whether the receiver is locked at `time_us`.
 
 
 class CarrierSensed(_Message):
@@ -89,6 +90,12 @@ class NodeStateChanged(_Message):
 
 class NodeFailed(_Message):
     """The node died or did not boot. Repeated after a reconnection, until the node is started."""
+
+    node: int
+
+
+class NodeStalled(_Message):
+    """The node has dropped a frame or delayed a timer, because its process ran too late."""
 
     node: int
 
@@ -167,6 +174,7 @@ Message = (
     | ChannelReport
     | NodeStateChanged
     | NodeFailed
+    | NodeStalled
     | BootFailed
     | BeginShutdown
     | RunAction

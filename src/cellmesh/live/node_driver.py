@@ -12,7 +12,7 @@ from collections.abc import Callable
 
 from cellmesh.live.clock import MeshClock, MeshTimer
 from cellmesh.live.link import Link
-from cellmesh.live.messages import CarrierSensed, FrameReceived, SenseCarrier, Transmit
+from cellmesh.live.messages import CarrierSensed, FrameReceived, NodeStalled, SenseCarrier, Transmit
 from cellmesh.node.host import NEVER_US, HostDriver, NodeHost
 from cellmesh.protocol.effects import Transmission
 from cellmesh.storage.store import StoreError
@@ -20,6 +20,7 @@ from cellmesh.storage.store import StoreError
 # A process that is later than both limits counts as having been paused.
 STALL_LIMIT_US = 1_000_000
 STALL_LIMIT_S = 0.1  # Real time, which governs at high speeds.
+STALL_REPORT_INTERVAL_S = 2  # Real time.
 MAX_COUNTED_LATENESS_MS = 1000
 
 
@@ -37,6 +38,7 @@ class NodeDriver:
         self._stall_limit_us = max(STALL_LIMIT_US, clock.to_mesh_duration_us(STALL_LIMIT_S))
         self._time_us = clock.read_us()  # Of the latest input.
         self._sense_request_us: int | None = None
+        self._next_stall_report_us = 0
         self._timer = MeshTimer(clock, self.advance_to_now)
         self._sense_timer = MeshTimer(clock, self._handle_sense_timeout)
 
@@ -63,6 +65,8 @@ class NodeDriver:
             self._advance(frame.time_us)
             self.host.receive_frame(frame.time_us, 0, frame.payload, frame.rssi_dbm)
             self.update_timer()
+        elif frame.time_us >= self.host.clock.boot_us:
+            self._report_stall()
 
     def complete_carrier_sense(self, result: CarrierSensed) -> None:
         if self._sense_request_us is None or result.time_us < self._sense_request_us:
@@ -94,9 +98,18 @@ class NodeDriver:
     def _handle_sense_timeout(self) -> None:
         self.complete_carrier_sense(CarrierSensed(self._address, self.clock.read_us(), True))
 
+    def _report_stall(self) -> None:
+        if (now_us := self.clock.read_us()) >= self._next_stall_report_us:
+            interval_us = self.clock.to_mesh_duration_us(STALL_REPORT_INTERVAL_S)
+            self._next_stall_report_us = now_us + interval_us
+            self._link.send_droppable_message(NodeStalled(self._address))
+
     def _advance(self, time_us: int) -> int:
         while (due_us := max(self.host.due_us, self._time_us)) <= time_us:
-            self._time_us = self.clock.read_us() if self.is_stale(due_us) else due_us
+            if self.is_stale(due_us):
+                self._report_stall()
+                due_us = self.clock.read_us()
+            self._time_us = due_us
             self.host.step(self._time_us)
         self._time_us = max(self._time_us, time_us)
         self.update_timer()

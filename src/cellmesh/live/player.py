@@ -64,7 +64,7 @@ class ScenarioPlayer:
         next_checkpoint_us = 0
         while True:
             time_us = self._workload.next_time_us
-            await asyncio.sleep(clock.to_real_duration_s(time_us - clock.read_us()))
+            await clock.sleep_until(time_us)
             is_scripted = time_us in self._scripted_times_us  # These are never played twice.
             items = self._pop_items(time_us)
             if not is_scripted and time_us < next_checkpoint_us:

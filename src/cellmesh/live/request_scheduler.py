@@ -52,6 +52,8 @@ class RequestScheduler:
         match message:
             case Transmit():
                 self._schedule_transmission(message)
+            case SenseCarrier(node, time_us, uses_cad=False):
+                self._enqueue(self._results, time_us, partial(self._report_lock, node))
             case SenseCarrier(node, time_us):
                 end_us = time_us + self._medium.timing.carrier_sense_us
                 self._enqueue(self._results, end_us, partial(self._report_carrier, node))
@@ -105,6 +107,9 @@ class RequestScheduler:
 
     def _report_carrier(self, node: int, time_us: int) -> None:
         self._send_message(CarrierSensed(node, time_us, self._medium.sense_carrier(time_us, node)))
+
+    def _report_lock(self, node: int, time_us: int) -> None:
+        self._send_message(CarrierSensed(node, time_us, self._medium.is_locked(time_us, node)))
 
     def _set_listening(self, message: SetListening, time_us: int) -> None:
         for node in message.nodes:

@@ -98,6 +98,12 @@ def _select_nodes(
             f"{archive.path} is from another mesh: it has mesh_id={manifest.mesh_id}, "
             f"but {directory.path} has mesh_id={current.mesh_id}"
         )
+    is_radio = directory.radio_path.name in archive.header.file_names
+    if is_whole_mesh and is_radio and (directory.path / KEYS_NAME).exists():
+        raise InputError(
+            f"{archive.path} holds one provisioned radio; restore it to its own directory, "
+            "or select its database with --node"
+        )
     names = node_names or [manifest.node_names[address] for address in archive.header.addresses]
     addresses = resolve_addresses(directory, current, names)
     for address in addresses:
@@ -163,7 +169,7 @@ def _replace_mesh(
 ) -> None:
     """After a kill, the directory is unchanged, or is refused until the restore is repeated."""
     marker_path = directory.path / RESTORE_MARKER_NAME
-    names = [KEYS_NAME, SCENARIO_NAME, *SCENARIO_STATE_NAMES]
+    names = [KEYS_NAME, directory.radio_path.name, SCENARIO_NAME, *SCENARIO_STATE_NAMES]
     try:
         has_later_lead = read_lead_s(directory) >= read_lead_s(staging)
     except InputError:

@@ -17,6 +17,7 @@ from cellmesh.live.messages import (
     FrameEnded,
     Message,
     NodeFailed,
+    NodeStalled,
     NodeStateChanged,
     RunAction,
     ScriptedWrite,
@@ -48,6 +49,7 @@ class Router:
         self.pids: list[int | None] = [None] * node_count
         self.conditions = SetConditions([MAIN_GROUP] * node_count, loss_probability, 0)
         self.transmission_counts = TransmissionCounts()
+        self.stalled_nodes: set[int] = set()  # Since `OverloadMonitor` last took them.
         self.targets = NodeTargets()
         self.handle_node_start: Callable[[int], None] = lambda node: None
         self.handle_attachment: Callable[[Sequence[int]], None] = lambda nodes: None
@@ -133,6 +135,8 @@ class Router:
                     self.handle_node_start(node)
             case NodeFailed(node) if node not in self._unsent_starts:
                 self.targets.record_failure(node)
+            case NodeStalled(node):
+                self.stalled_nodes.add(node)
             case ScriptedWriteHandled(write_id) if write_id:
                 self.handle_write_confirmation(write_id)
             case ActionCompleted(command_id, errors):

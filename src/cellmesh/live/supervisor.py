@@ -74,6 +74,7 @@ class NodeSupervisor:
         assignment: Assignment,
         clock: MeshClock,
         forward_message: Callable[[Message], None],
+        create_clock: Callable[[int, str], NodeClock] = create_node_clock,
     ) -> None:
         self.clock = clock
         self._directory = directory
@@ -82,7 +83,7 @@ class NodeSupervisor:
         self._is_stopping = False
         self._boot_semaphore = asyncio.Semaphore(MAX_CONCURRENT_BOOT_COUNT)
         self._nodes = {
-            address: _Node(keys.member.name, create_node_clock(assignment.seed, keys.member.name))
+            address: _Node(keys.member.name, create_clock(assignment.seed, keys.member.name))
             for address, keys in assignment.keys.nodes.items()
         }
 

@@ -8,7 +8,7 @@ from pathlib import Path
 from cellmesh.scenario import limits
 from cellmesh.scenario.formats.selection import read_table
 from cellmesh.scenario.header import Schema
-from cellmesh.scenario.link_snrs import SNR_RANGE_DB, remove_unknown_snrs
+from cellmesh.scenario.link_snrs import SNR_RANGE_DB, estimate_signal_dbm, remove_unknown_snrs
 from cellmesh.scenario.model import Link, RadioConfig
 from cellmesh.scenario.names import NodeLookup
 from cellmesh.scenario.spaced_rows import refuse_spaced_rows
@@ -28,8 +28,6 @@ LINK_SCHEMA = Schema(
         "snr_db": ("snr",),
     },
 )
-# A LoRa modem's SNR estimate saturates above this. Below it, the RSSI is largely noise.
-SNR_SATURATION_DB = 5
 
 
 def parse_path_loss_db(row: Row, budget_dbm: float, radio: RadioConfig) -> float:
@@ -47,9 +45,8 @@ def parse_path_loss_db(row: Row, budget_dbm: float, radio: RadioConfig) -> float
         )
     if not has_reception:
         return values.get("path_loss_db", math.inf)
-    if "rssi_dbm" in values and values.get("snr_db", math.inf) >= SNR_SATURATION_DB:
-        return budget_dbm - values["rssi_dbm"]
-    return budget_dbm - (radio.noise_floor_dbm + values["snr_db"])
+    snr_db = values.get("snr_db", math.inf)
+    return budget_dbm - estimate_signal_dbm(radio, values.get("rssi_dbm"), snr_db)
 
 
 def read_links(path: Path, lookup: NodeLookup, radio: RadioConfig) -> tuple[Link, ...]:

@@ -1,4 +1,4 @@
-"""Values of `snr_db` in `links.csv` that no modem has measured."""
+"""The SNR that a modem reports: the power that it implies, and values that no modem measured."""
 
 import logging
 
@@ -9,8 +9,17 @@ from cellmesh.scenario.table import Row, Table
 SNR_RANGE_DB = (-32, 32)
 UNKNOWN_SNR_DB = -32  # In a Meshtastic traceroute: the lowest signed byte, in quarters of a dB.
 MAX_SNR_SHORTFALL_DB = 5  # Allows for the error of a modem's estimate near its limit.
+# A LoRa modem's SNR estimate saturates above this. Below it, the RSSI is largely noise.
+SNR_SATURATION_DB = 5
 
 logger = logging.getLogger(__name__)
+
+
+def estimate_signal_dbm(radio: RadioConfig, rssi_dbm: float | None, snr_db: float) -> float:
+    """Return a frame's power without the noise that `rssi_dbm` includes."""
+    if rssi_dbm is not None and snr_db >= SNR_SATURATION_DB:
+        return rssi_dbm
+    return radio.noise_floor_dbm + snr_db
 
 
 def remove_unknown_snrs(table: Table, radio: RadioConfig) -> list[Row]:

@@ -1,0 +1,144 @@
+"""`cellmesh provision`, `node` and `up --modem`, as real commands."""
+
+import base64
+import json
+import signal
+
+import pytest
+from click.testing import CliRunner
+
+from cellmesh.cli.main import main
+from cellmesh.live import entry_points
+from cellmesh.live.modem import radio_directory, serial_node
+from tests.support.live_mesh import RADIOS, REPEATER, TIMEOUT_S, wait_until, write_test_scenario
+from tests.support.serial_modem import (
+    SerialRadio,
+    create_modem_mesh,
+    run_cellmesh,
+    write_modem_scenario,
+)
+
+
+def deliver_message(client, recipient, text):
+    message = client.send_message(recipient, text)
+    assert client.wait_for_message(message.message_id, "delivered", TIMEOUT_S).state == "delivered"
+
+
+def list_texts(client):
+    return [item.text for item in client.read_inbox()]
+
+
+def test_serial_node_survives_an_unplugged_modem_a_kill_and_a_restore(tmp_path):
+    with create_modem_mesh(tmp_path, "ana") as mesh, SerialRadio(mesh, "ana") as radio:
+        with radio.connect() as ana, mesh.connect("ben") as ben:
+            deliver_message(ana, "ben", "from the modem")
+            deliver_message(ben, "ana", "to the modem")
+            mesh.run_drill("kill", "ana")
+            wait_until(lambda: "reconnecting" in radio.read_log())
+            message = ana.send_message("ben", "while unplugged")
+            mesh.run_drill("start", "ana")
+            state = ana.wait_for_message(message.message_id, "delivered", TIMEOUT_S).state
+            assert state == "delivered"
+            assert list_texts(ben) == ["from the modem", "while unplugged"]
+        archive = tmp_path / "ana.zip"
+        assert run_cellmesh("backup", archive, "--data-directory", radio.data_directory)[0] == 0
+        radio.stop(signal.SIGKILL)
+        radio.data_directory = tmp_path / "restored"
+        assert run_cellmesh("restore", archive, "--data-directory", radio.data_directory)[0] == 0
+        radio.start()
+        with radio.connect() as ana:
+            assert list_texts(ana) == ["to the modem"]
+            deliver_message(ana, "ben", "after the restore")
+        assert radio.stop() == 0
+        with mesh.connect("ben") as ben:
+            wait_until(lambda: ben.get_node("ana").has_shut_down)
+
+
+@pytest.mark.slow
+def test_mesh_of_serial_nodes_only_delivers_messages_and_the_repeaters_site(tmp_path):
+    with (
+        create_modem_mesh(tmp_path, REPEATER, *RADIOS, preset="LongFast") as mesh,
+        SerialRadio(mesh, REPEATER),
+        SerialRadio(mesh, "ana") as first,
+        SerialRadio(mesh, "ben") as second,
+        first.connect() as ana,
+        second.connect() as ben,
+    ):
+        deliver_message(ana, "ben", "out")
+        deliver_message(ben, "ana", "back")
+        position = wait_until(lambda: ana.get_node(REPEATER).position).value
+        assert position.latitude == pytest.approx(39.37, abs=1e-3)
+
+
+@pytest.fixture
+def invoke(tmp_path, monkeypatch):
+    """Run a command in this process, without its umask and log handler."""
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(radio_directory.os, "umask", lambda mask: None)
+    for module in (entry_points, serial_node):
+        monkeypatch.setattr(module, "configure_process", lambda: None)
+    write_modem_scenario(tmp_path / "valley")
+    write_test_scenario(tmp_path / "short-preamble")
+
+    def invoke_command(command):
+        return CliRunner().invoke(main, command.split())
+
+    result = invoke_command(
+        "provision ridge --scenario valley --data-directory mesh --output ridge"
+    )
+    assert result.exit_code == 0, result.output
+    return invoke_command
+
+
+def test_radios_share_the_network_key_and_hold_only_their_own_private_key(invoke, tmp_path):
+    assert invoke("provision ANA --data-directory mesh --output ana").exit_code == 0
+    keys = json.loads((tmp_path / "mesh" / "keys.json").read_text())
+    for address, name in enumerate(["ridge", "ana"]):
+        paths = [path for path in (tmp_path / name).rglob("*") if path.is_file()]
+        contents = "".join(path.read_text() for path in paths)
+        assert keys["network"]["key"] in contents
+        private_keys = [node["private_key"] for node in keys["nodes"].values()]
+        assert [key for key in private_keys if key in contents] == [private_keys[address]]
+        assert len(base64.b64decode(private_keys[address])) == 32
+        assert (tmp_path / name).stat().st_mode & 0o077 == 0
+
+
+@pytest.mark.parametrize(
+    ("command", "expected_error"),
+    [
+        ("provision ana --data-directory new --output out", "pass --scenario"),
+        ("provision anna --data-directory mesh --output out", "unknown node"),
+        ("provision ana --data-directory mesh --output ridge", "holds a mesh or a radio"),
+        ("provision ana --data-directory mesh --output valley", "is not empty"),
+        ("provision ana --data-directory ridge --output out", "use `cellmesh node`"),
+        ("provision ana --data-directory mesh --output out --scenario crew", "differs from crew"),
+        (
+            "provision ana --data-directory new --output out --scenario short-preamble",
+            "`preamble_symbols = 16`",
+        ),
+        ("up short-preamble --data-directory new --modem ana", "`preamble_symbols = 16`"),
+        ("up valley --data-directory new --modem anna", "unknown node"),
+        ("up valley --data-directory new --modem ana --speed 2", "needs --speed 1"),
+        ("up valley --data-directory new --modem ana --machines 2", "is of share 1"),
+        ("up --data-directory ridge", "use `cellmesh node`"),
+        ("node --data-directory mesh --serial missing", "holds no provisioned radio"),
+        ("node --data-directory ridge --serial missing", "No such file or directory"),
+        ("node --data-directory ridge --serial valley/nodes.csv", "it is not a serial port"),
+    ],
+)
+def test_bad_input_is_refused_and_creates_nothing(invoke, tmp_path, command, expected_error):
+    result = invoke(command)
+    assert (result.exit_code, expected_error in result.output) == (2, True), result.output
+    assert not (tmp_path / "new").exists() and not (tmp_path / "out").exists()
+
+
+def test_radio_of_a_later_release_is_refused(invoke, tmp_path):
+    (tmp_path / "ridge" / "radio.json").write_text('{"format_version": 2}')
+    assert "format_version=2" in invoke("node --data-directory ridge --serial missing").output
+
+
+def test_backup_of_a_radio_does_not_replace_its_whole_mesh(invoke, tmp_path):
+    assert run_cellmesh("backup", "ridge.zip", "--data-directory", "ridge")[0] == 0
+    status, output = run_cellmesh("restore", "ridge.zip", "--data-directory", "mesh")
+    assert (status, "holds one provisioned radio" in output) == (2, True)
+    assert (tmp_path / "mesh" / "keys.json").exists()
