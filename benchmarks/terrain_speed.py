@@ -1,6 +1,6 @@
 """Times a scenario on flat ground and on real hills, alternately.
 
-    python benchmarks/terrain_speed.py [--repeats N] [--fine] [SCENARIO] [-- RUN_OPTIONS]
+    python benchmarks/terrain_speed.py [--repeats N] [--fine] [SCENARIO [-- RUN_OPTIONS]]
 
 The hills are those of the `jacksboro` example, mirrored until they cover the scenario.
 """

@@ -191,6 +191,16 @@ def test_conclusions_name_the_timely_plans_and_the_best_one_within_the_rules(rid
     assert text.endswith("Best without such a conflict: now, LongTurbo.")
 
 
+def test_no_plan_is_called_the_fastest_without_a_measured_delay(ridge):
+    plans = list_preset_plans(Plan("now", load_scenario(ridge)), ["ShortFast", "LongTurbo"])
+    outcomes = [create_outcome("", (1, None))._replace(plan=plan) for plan in plans]
+    for outcome in outcomes:
+        outcome.results[0].summary["message_delay_s"]["sample_count"] = 0
+    text = "\n".join(list_plan_conclusions(outcomes))
+    assert "No delay was measured" in text
+    assert "Best" not in text and "in every seed" not in text
+
+
 def test_printable_report_names_a_broken_promise(ridge, tmp_path, monkeypatch):
     def break_promise(cases, executor):
         for result in run_cases(cases, executor):

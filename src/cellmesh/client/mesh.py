@@ -5,7 +5,7 @@ import os
 from collections.abc import Iterable
 from typing import cast
 
-from cellmesh.client.connection import Connection
+from cellmesh.client.connection import Connection, UnavailableError
 from cellmesh.client.directory import DataDirectory
 from cellmesh.client.model import MeshStatus
 from cellmesh.client.requests import ControlRequest, DrillAction, GetStatus, RunDrill
@@ -25,6 +25,11 @@ class MeshClient:
         return self._send_request(RunDrill(action, tuple(node_names)))
 
     def _send_request(self, request: ControlRequest) -> MeshStatus:
+        if self._directory.radio_path.exists():
+            raise UnavailableError(
+                f"{self._directory.path} holds one provisioned radio, which has no process list "
+                "and no drills; `cellmesh nodes --node NAME` shows its view"
+            )
         connection = Connection(
             self._directory.control_socket_path,
             f"the mesh in {self._directory.path}",

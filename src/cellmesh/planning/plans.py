@@ -95,7 +95,7 @@ def list_plan_rows(outcomes: Sequence[PlanResult]) -> list[Sequence[str]]:
 
 
 def select_best_plan(outcomes: Sequence[PlanResult]) -> Plan | None:
-    """Judge each plan by its worst seed. Return None if no plan has deliveries to judge."""
+    """Judge each plan by its worst seed. Return None if no samples distinguish the best ones."""
     scores = []
     for plan, results in outcomes:
         ratios = [each.intended_delivery_ratio for each in results]
@@ -106,7 +106,14 @@ def select_best_plan(outcomes: Sequence[PlanResult]) -> Plan | None:
     if not scores:
         return None
     min_ratio = max(ratio for ratio, _, _ in scores) - DELIVERY_TOLERANCE
-    return min((each for each in scores if each[0] >= min_ratio), key=lambda each: each[1])[2]
+    finalists = [each for each in scores if each[0] >= min_ratio]
+    plan = min(finalists, key=lambda each: each[1])[2]
+    has_samples = any(map(_has_delay_samples, outcomes))
+    return plan if has_samples or len(finalists) == 1 else None
+
+
+def _has_delay_samples(outcome: PlanResult) -> bool:
+    return not all(math.isnan(result.on_time_ratio) for result in outcome.results)
 
 
 def describe_rule_conflict(radio: RadioConfig) -> str | None:
@@ -165,6 +172,11 @@ def list_plan_conclusions(outcomes: Sequence[PlanResult]) -> list[str]:
         f"position over {PROMISED_STALENESS_S} s stale, in every seed: "
         f"{'; '.join(timely_labels) or 'no plan'}.",
     ]
+    if not any(map(_has_delay_samples, outcomes)):
+        lines[-1] = (
+            "No delay was measured, so no plan can be judged by it: the runs need messages between "
+            "radios in contact after the warm-up. Use a longer --duration."
+        )
     best = select_best_plan(outcomes) if len(outcomes) > 1 else None
     if best:
         lines.append(

@@ -1,6 +1,8 @@
 """`cellmesh provision`, `node` and `up --modem`, as real commands."""
 
+import asyncio
 import base64
+import contextlib
 import json
 import signal
 
@@ -8,6 +10,8 @@ import pytest
 from click.testing import CliRunner
 
 from cellmesh.cli.main import main
+from cellmesh.client import UnavailableError
+from cellmesh.client.directory import DataDirectory
 from cellmesh.live import entry_points
 from cellmesh.live.modem import radio_directory, serial_node
 from tests.support.live_mesh import RADIOS, REPEATER, TIMEOUT_S, wait_until, write_test_scenario
@@ -52,6 +56,33 @@ def test_serial_node_survives_an_unplugged_modem_a_kill_and_a_restore(tmp_path):
         assert radio.stop() == 0
         with mesh.connect("ben") as ben:
             wait_until(lambda: ben.get_node("ana").has_shut_down)
+
+
+def test_node_restarts_after_a_suspend_and_a_second_signal_ends_its_shutdown(tmp_path, monkeypatch):
+    async def run_node(node, radio):
+        def get_boot_count():
+            with contextlib.suppress(UnavailableError), radio.connect() as client:
+                return len(client.get_info().boot_ids)
+
+        is_ready = asyncio.Event()
+        task = asyncio.create_task(node.run(lambda name: is_ready.set()))
+        await is_ready.wait()
+        origin_s = serial_node._read_monotonic_origin_s()
+        monkeypatch.setattr(serial_node, "_read_monotonic_origin_s", lambda: origin_s + 60)
+        await asyncio.to_thread(wait_until, lambda: get_boot_count() == 2)
+        node.request_stop()
+        task.cancel()
+        await asyncio.sleep(0.2)
+        assert not task.done()  # A repeater uses all 30 s of its shutdown.
+        node.request_stop()
+        assert (await asyncio.wait([task], timeout=20))[0] and get_boot_count() is None
+
+    with create_modem_mesh(tmp_path, REPEATER) as mesh:
+        radio = SerialRadio(mesh, REPEATER)
+        directory = DataDirectory(radio.data_directory)
+        provisioned = radio_directory.read_radio(directory)
+        node = serial_node.SerialNode(directory, provisioned, str(radio.port_path))
+        asyncio.run(run_node(node, radio))
 
 
 @pytest.mark.slow
@@ -121,6 +152,7 @@ def test_radios_share_the_network_key_and_hold_only_their_own_private_key(invoke
         ("up valley --data-directory new --modem ana --speed 2", "needs --speed 1"),
         ("up valley --data-directory new --modem ana --machines 2", "is of share 1"),
         ("up --data-directory ridge", "use `cellmesh node`"),
+        ("nodes --data-directory ridge", "`cellmesh nodes --node NAME`"),
         ("node --data-directory mesh --serial missing", "holds no provisioned radio"),
         ("node --data-directory ridge --serial missing", "No such file or directory"),
         ("node --data-directory ridge --serial valley/nodes.csv", "it is not a serial port"),
