@@ -12,7 +12,7 @@ from cellmesh.live.clock import MeshClock
 from cellmesh.live.messages import ChannelReport, NodeStalled
 from cellmesh.live.overload import OverloadMonitor
 from cellmesh.live.router import AgentSession, Router
-from tests.support.live_mesh import TIMEOUT_S, LiveMesh
+from tests.support.live_mesh import TIMEOUT_S, LiveMesh, wait_until
 from tests.support.serial_modem import run_cellmesh
 
 NODE_COUNT = 20
@@ -35,10 +35,10 @@ def review_windows(*windows):
 
 def test_late_transmissions_are_logged_once_and_so_is_the_recovery(caplog):
     caplog.set_level(logging.INFO)
-    counts = [(80, 15, 5), (160, 30, 10), (240, 45, 15), *[(300, 45, 15)] * 3]
+    counts = [(79, 16, 5), (158, 32, 10), (237, 48, 15), *[(300, 48, 15)] * 6]
     warnings = review_windows(*((each, ()) for each in counts))
-    assert list(map(bool, warnings)) == [False, True, True, True, True, False]
-    assert "20 of the last 100 transmissions missed their time" in warnings[1]
+    assert list(map(bool, warnings)) == [False, *[True] * 7, False]
+    assert "21 of the last 100 transmissions missed their time" in warnings[1]
     assert caplog.messages == [warnings[1], "the host is no longer too slow for this mesh"]
 
 
@@ -50,15 +50,22 @@ def test_nodes_that_are_too_late_to_transmit_are_reported_with_their_machine():
 @pytest.mark.parametrize(
     "windows",
     [
-        [((92, 8), ()), ((184, 16), ())],  # A usual share at 1,000 nodes.
+        [((80, 20), ()), ((160, 40), ())],  # At the limit.
         [((3, 2), ()), ((6, 4), ())],  # Too few to tell.
         [((), range(20)), ((), ()), ((), range(20))],  # Single stalls.
         [((), [0]), ((), [0])],  # One slow node.
-        [((900, 200), ()), ((100, 0), ())],  # The channel has restarted.
+        [((700, 200), ()), ((100, 0), ())],  # The channel has restarted.
     ],
 )
 def test_brief_or_slight_lateness_gives_no_warning(windows):
     assert not any(review_windows(*windows))
+
+
+@pytest.mark.slow
+def test_mesh_beyond_its_machines_speed_logs_a_warning(tmp_path):
+    with LiveMesh(tmp_path, "crew", speed=300) as mesh:
+        wait_until(lambda: "too slow for this mesh" in mesh.read_log())
+        assert "use a lower --speed" in mesh.read_log()
 
 
 @pytest.mark.slow

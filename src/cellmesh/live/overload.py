@@ -7,10 +7,11 @@ from cellmesh.client.model import TransmissionCounts
 from cellmesh.live.router import Router
 
 WINDOW_S = 10  # Real time.
-MAX_LATE_SHARE = 0.1  # Of the transmissions, and of the running nodes.
+MAX_LATE_SHARE = 0.2  # Of the transmissions. An idle machine with 1,000 nodes shifts up to 8%.
+MAX_STALLED_SHARE = 0.1  # Of the running nodes.
 MIN_LATE_COUNT = 3  # A small mesh has only a few transmissions in a window.
 WARNING_WINDOW_COUNT = 2  # One stall, such as a frozen process, affects only one window.
-RECOVERY_WINDOW_COUNT = 3
+RECOVERY_WINDOW_COUNT = 6
 
 _logger = logging.getLogger(__name__)
 
@@ -59,7 +60,7 @@ class OverloadMonitor:
         router = self._router
         stalled_nodes, router.stalled_nodes = router.stalled_nodes, set()
         running_count = max(len(stalled_nodes), sum(pid is not None for pid in router.pids))
-        if len(stalled_nodes) <= MAX_LATE_SHARE * running_count:
+        if len(stalled_nodes) <= MAX_STALLED_SHARE * running_count:
             return None
         sessions = filter(None, (router.sessions[node] for node in stalled_nodes))
         hosts = ", ".join(sorted({session.host or "this machine" for session in sessions}))

@@ -61,6 +61,7 @@ class Router:
 
     def attach_channel(self, link: Link) -> None:
         self._channel_link = link
+        self.transmission_counts = TransmissionCounts()
         link.send_message(self.conditions)
         link.send_message(SetListening([node for node, pid in enumerate(self.pids) if pid], True))
 
