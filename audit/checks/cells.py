@@ -5,12 +5,10 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
 
-import msgspec
-
 from audit.checks import Finding
-from audit.checks.index import RecordIndex, list_cells
+from audit.checks.index import RecordIndex, convert_value, list_cells
 from audit.record import Read, Write
-from cellmesh.client.model import Cell, CellName, Version
+from cellmesh.client.model import Cell, Version
 from cellmesh.scenario.geometry import METRES_PER_DEGREE
 
 POSITION_TOLERANCE_M = 20
@@ -38,19 +36,22 @@ def check_write_results(index: RecordIndex) -> Iterator[Finding]:
     for writes in index.writes.values():
         for write in writes:
             if write.outcome == "refused" or (
-                write.result and not _is_stored_form(write, write.result.value)
+                write.result
+                and not (
+                    write.result.cell == write.cell and _is_stored_form(write, write.result.value)
+                )
             ):
                 yield Finding("write_not_stored", write.end_s, write.node, str(write))
 
 
 def check_shown_values(index: RecordIndex) -> Iterator[Finding]:
     """Each version has one value, which a client had asked its owner to write."""
-    values: dict[tuple[str, CellName, Version], Any] = {
+    values: dict[tuple[str, str, Version], Any] = {
         (node, write.cell, write.version): write.value for node, _, write in index.cell_updates
     }
-    first_times_s: dict[tuple[str, CellName, Any], float] = {}
+    first_times_s: dict[tuple[str, str, Any], float] = {}
     for read, owner, name, cell in _iterate_shown_cells(index):
-        key, value = (owner, name, cell.version), msgspec.to_builtins(cell.value)
+        key, value = (owner, name, cell.version), convert_value(cell.value)
         if values.setdefault(key, value) != value:
             detail = f"{owner} {name} {cell.version} is both {values[key]} and {value}"
             yield Finding("version_with_two_values", read.end_s, read.node, detail)
@@ -73,7 +74,7 @@ def check_cell_continuity(index: RecordIndex) -> Iterator[Finding]:
                 if view.state == "gone":
                     gone_times_s[reader, read.connection, view.name].append(read.end_s)
     for reads in index.reads.values():
-        readable_names: dict[tuple[int, str], set[CellName]] = {}
+        readable_names: dict[tuple[int, str], set[str]] = {}
         previous_poll_s = math.inf  # A gone report can be withdrawn before the next poll.
         for read in reads:
             for view in read.views:
@@ -92,7 +93,7 @@ def check_cell_continuity(index: RecordIndex) -> Iterator[Finding]:
 def check_last_known(index: RecordIndex) -> Iterator[Finding]:
     """A cell that was readable is readable or in `last_known` while the reader keeps its disk."""
     for reader in index.node_names:
-        shown_times_s = defaultdict[str, dict[CellName, float]](dict)  # By owner.
+        shown_times_s = defaultdict[str, dict[str, float]](dict)  # By owner.
         for read in index.reads.get((reader, "poll"), ()):
             for view in read.views:
                 times_s = shown_times_s[view.name]
@@ -105,7 +106,7 @@ def check_last_known(index: RecordIndex) -> Iterator[Finding]:
 
 
 def check_ages(index: RecordIndex) -> Iterator[Finding]:
-    writes_by_version = defaultdict[tuple[str, CellName, Version], list[Write]](list)
+    writes_by_version = defaultdict[tuple[str, str, Version], list[Write]](list)
     for (owner, name), writes in index.writes.items():
         for write in writes:
             if write.result:
@@ -120,7 +121,7 @@ def check_ages(index: RecordIndex) -> Iterator[Finding]:
             yield Finding("age_understated", read.start_s, read.node, detail)
 
 
-def _iterate_shown_cells(index: RecordIndex) -> Iterator[tuple[Read, str, CellName, Cell[Any]]]:
+def _iterate_shown_cells(index: RecordIndex) -> Iterator[tuple[Read, str, str, Cell[Any]]]:
     for reads in index.reads.values():
         for read in reads:
             for view in read.views:

@@ -6,9 +6,9 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from audit.checks import Finding
-from audit.checks.index import CELL_NAMES, RecordIndex, is_present
+from audit.checks.index import CELL_NAMES, RecordIndex, get_cell, is_present
 from audit.checks.order import get_report_times_s
-from cellmesh.client.model import CellName, NodeView, Version
+from cellmesh.client.model import NodeView, Version
 
 MAX_STALENESS_S = 60
 MAX_CONVERGENCE_S = 120
@@ -37,7 +37,7 @@ def _get_phase_name(index: RecordIndex, time_s: float) -> str | None:
 
 def _measure_staleness(index: RecordIndex, timing: Timing) -> None:
     """Staleness is the time since the owner stored the first version newer than the shown one."""
-    store_times_s = defaultdict[tuple[str, CellName], dict[Version, float]](dict)
+    store_times_s = defaultdict[tuple[str, str], dict[Version, float]](dict)
     for (node, name, version), time_s in get_report_times_s(index).items():
         store_times_s[node, name][version] = time_s
     sorted_times_s = {key: sorted(times_s.values()) for key, times_s in store_times_s.items()}
@@ -52,7 +52,7 @@ def _measure_staleness(index: RecordIndex, timing: Timing) -> None:
             for (owner, name), times_s in sorted_times_s.items():
                 if owner == reader or not is_present(absences[owner], *interval):
                     continue
-                cell = getattr(views.get(owner), name, None)
+                cell = get_cell(views.get(owner), name)
                 shown_s = store_times_s[owner, name].get(cell.version, 0) if cell else 0
                 newer_index = bisect.bisect_right(times_s, shown_s)
                 staleness_s = max(0, time_s - times_s[newer_index]) if times_s[newer_index:] else 0
@@ -131,7 +131,7 @@ def _measure_cell_convergence(index: RecordIndex, timing: Timing) -> None:
 
 
 def _list_versions(view: NodeView | None) -> list[Version | None]:
-    cells = (getattr(view, name, None) for name in CELL_NAMES)
+    cells = (get_cell(view, name) for name in CELL_NAMES)
     return [cell.version if cell else None for cell in cells]
 
 

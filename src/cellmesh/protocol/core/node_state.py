@@ -19,6 +19,7 @@ from typing import Any
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.clock import WALL_MARGIN_US, MeshClock
+from cellmesh.protocol.core.columns import iterate_column
 from cellmesh.protocol.core.confirmations import ConfirmedSets
 from cellmesh.protocol.core.directory import BodyCodec, Directory
 from cellmesh.protocol.core.gaps import GapPolicy, MissingMessages
@@ -51,7 +52,7 @@ from cellmesh.protocol.core.urgency import UrgentLimit
 from cellmesh.protocol.effects import SessionStarted
 from cellmesh.protocol.interface import ConfirmationView, OwnerState, OwnerView, WriteState
 from cellmesh.protocol.provisioning import Member
-from cellmesh.protocol.values import CellCopy, CellKind, MessageId
+from cellmesh.protocol.values import CellCopy, MessageId
 
 RECORD_FORMAT_KEY = "format"
 RECORD_FORMAT_VERSION = 7
@@ -74,7 +75,7 @@ class NodeState:
         self.store = store = RecordStore(context)
         self.directory = directory = Directory(context)
         self._owner = Owner(context, clock, store)
-        for cell in filter(None, store.cells[MEMBER]):
+        for cell in iterate_column(store.cells[MEMBER]):
             directory.add_member(cell)
         self.presence = Presence(context, clock, store, directory, catch_up_us)
         self._outbox = Outbox(context, clock, store, directory, codec)
@@ -198,8 +199,8 @@ class NodeState:
             is_isolated = now_us > max(0, self._contact_us) + self.presence.catch_up_us
             return self.presence.view_owner(member, is_isolated, now_us)
         views = {
-            CellKind(kind): view_cell(context, self.store, context.address, kind, now_us)
-            for kind in CLIENT_KINDS
+            kind: view_cell(context, self.store, context.address, kind, now_us)
+            for kind in self.store.list_client_kinds(context.address)
         }
         cells = {kind: view for kind, view in views.items() if view}
         return OwnerView(member, OwnerState.ALIVE, 0, cells)
@@ -219,6 +220,8 @@ class NodeState:
             self._owner.note_clock(was_set)
             self._outbox.note_clock(now_us)
             self._update_unacknowledged()
+        if not was_set and mesh_us is not None and clock.boot_wall_us is None:
+            self._owner.note_contact()  # No later boot could date its writes better.
         return jump_us
 
     def note_contact(self, sender: int, boot_id: int, sent_us: int, now_us: int) -> None:
@@ -259,7 +262,7 @@ class NodeState:
         if record.owner == self._context.address or (is_new and self._pending_receipts):
             self._update_unacknowledged()
         if isinstance(record, Message):
-            self._gaps.note_heard_message(record.owner, created_us, is_new, now_us)
+            self._gaps.note_heard_message(record, created_us, is_new, now_us)
             if is_new:
                 self.confirmed.note_message(record)
         return is_new
@@ -347,8 +350,9 @@ class NodeState:
             if kind == FORK and owner != self._context.address:
                 self._inbox.note_fork(cell)
             elif kind == MEMBER:
+                is_first = self.directory.get_member(owner) is None
                 self.directory.add_member(cell)
-                self.presence.note_member(owner, now_us)
+                self.presence.note_member(owner, is_first, now_us)
                 self.presence.note_alive((owner,), created_us, now_us)
                 self._outbox.seal_waiting_messages()
                 self._update_unacknowledged()

@@ -15,7 +15,6 @@ from cellmesh.protocol.core.records import (
     MEMBER,
     ROW_KINDS,
     SITE,
-    TEXT_KINDS,
     Cell,
     Key,
     Message,
@@ -30,7 +29,13 @@ from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame
 from cellmesh.protocol.sync.index import list_topics
 from cellmesh.protocol.sync.liveness import Liveness
-from cellmesh.protocol.sync.queue import FRESH_ROUNDS, URGENT_EXPOSURE, GossipQueue, QueuedItem, sort_messages
+from cellmesh.protocol.sync.queue import (
+    FRESH_ROUNDS,
+    URGENT_EXPOSURE,
+    GossipQueue,
+    QueuedItem,
+    sort_messages,
+)
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
 from cellmesh.protocol.sync.summaries import RECENT_AGE_US
@@ -365,7 +370,7 @@ class Relay:
                 del self._end_repeats_us[end]
             elif now_us >= due_us:
                 self._end_repeats_us[end] += END_REPEAT_INTERVAL_US
-                texts = filter(None, (store.cells[kind][end.owner] for kind in TEXT_KINDS))
+                texts = filter(None, store.list_text_cells(end.owner))
                 recent = [
                     each for each in texts if each.stamp > end.stamp - SHUTDOWN_NOTICE_US // 1000
                 ]
