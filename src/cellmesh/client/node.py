@@ -77,10 +77,10 @@ class NodeClient(_ConnectionOwner):
         directory = DataDirectory(data_directory)
         manifest = directory.read_manifest()
         address = manifest.get_address(node_name)
-        if address not in manifest.list_share_addresses(manifest.share):
+        if manifest.get_share(address) != manifest.share:
             raise UnavailableError(
                 f"node {node_name!r} runs on the machine that hosts share "
-                f"{address % manifest.share_count}; use the data directory there"
+                f"{manifest.get_share(address)}; use the data directory there"
             )
         path = directory.get_node_socket_path(address)
         self._connect = functools.partial(Connection, path, f"node {node_name!r}", timeout_s)
@@ -194,13 +194,17 @@ class NodeClient(_ConnectionOwner):
         state: Literal["acknowledged", "delivered"],
         timeout_s: float | None,
     ) -> SentMessage:
-        """Return the message once it reaches `state` or expires, or as it is at the timeout.
+        """Return the message at `state`, its expiry, an unknown recipient, or the timeout.
 
         Only a direct message, or one with `confirm`, becomes delivered, or expires.
         """
         return self._wait_for_write(
             lambda: self.get_sent_message(message_id),
-            lambda message: message.state in (state, "delivered") or message.is_expired,
+            lambda message: (
+                message.state in (state, "delivered")
+                or message.is_expired
+                or message.is_recipient_unknown
+            ),
             timeout_s,
         )
 

@@ -90,6 +90,8 @@ def convert_owner(owner: OwnerView, uptime_us: int = 0) -> NodeView:
         is_reader_isolated=owner.is_reader_isolated,
         emergency=_convert_cell(owner.cells.get(CellKind.EMERGENCY)),
         places=_convert_places(owner.cells),
+        roster_name=owner.roster_name,
+        is_revoked=owner.is_revoked,
     )
 
 
@@ -123,6 +125,7 @@ def create_final_view(view: NodeView, copies: Iterable[CellCopy]) -> NodeView:
         unverified_cells=None,
         last_known=None,
         has_shut_down=False,
+        is_revoked=False,
         is_last_write_missing=False,
         **_convert_copies(copies),
     )

@@ -16,6 +16,8 @@ from cellmesh.protocol.effects import (
     MessageExpired,
     OwnerGone,
     ReceiptReceived,
+    RecipientUnknown,
+    RosterChanged,
     SessionStarted,
     ShutdownCompleted,
 )
@@ -52,7 +54,11 @@ def record_event(recorder: NodeRecorder, time_us: int, event: Event) -> None:
             recorder.record_history_reset(time_us, event.sender, event.session_id)
         case MessageExpired():
             recorder.record_expiry(time_us, event.message_id)
+        case RosterChanged():
+            recorder.record_roster_change(time_us, event.address, event.stamp, event.channels)
         case ShutdownCompleted():
             pass  # The host records the stop.
+        case RecipientUnknown():
+            pass  # The message stays pending, so no promise depends on it.
         case _:
             assert_never(event)

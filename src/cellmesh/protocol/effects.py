@@ -136,6 +136,16 @@ class MessageExpired:
 
 
 @dataclass(frozen=True, slots=True)
+class RecipientUnknown:
+    """No identified node has the name of this pending message's recipient, and none is awaited.
+
+    The message is still sent if such a walk-in appears.
+    """
+
+    message_id: MessageId
+
+
+@dataclass(frozen=True, slots=True)
 class OwnerGone:
     """The owner's state became `gone`, from `alive` or from `catching_up`.
 
@@ -155,6 +165,15 @@ class GoneWithdrawn:
 
 
 @dataclass(frozen=True, slots=True)
+class RosterChanged:
+    """A signed change of that address is in force here. Each stored one is emitted at boot too."""
+
+    address: int
+    stamp: int
+    channels: tuple[str, ...] | None  # None for a revocation.
+
+
+@dataclass(frozen=True, slots=True)
 class ShutdownCompleted:
     """The host may now stop the node."""
 
@@ -170,8 +189,10 @@ Event = (
     | GapNoticed
     | HistoryReset
     | MessageExpired
+    | RecipientUnknown
     | OwnerGone
     | GoneWithdrawn
+    | RosterChanged
     | ShutdownCompleted
 )
 

@@ -4,6 +4,7 @@ import asyncio
 import base64
 import contextlib
 import json
+import shutil
 import signal
 
 import pytest
@@ -101,6 +102,24 @@ def test_mesh_of_serial_nodes_only_delivers_messages_and_the_repeaters_site(tmp_
         assert position.latitude == pytest.approx(39.37, abs=1e-3)
 
 
+@pytest.mark.slow
+def test_added_radio_runs_on_a_modem_and_revokes_another(tmp_path):
+    with create_modem_mesh(tmp_path) as mesh:
+        options = ("--data-directory", mesh.data_directory, "--node", "ben", "--wait")
+        assert run_cellmesh("roster", "add", "dee", *options)[0] == 0
+        mesh.arguments.append("--modem=dee")
+        mesh.restart()
+        with SerialRadio(mesh, "dee") as radio, radio.connect() as dee:
+            deliver_message(dee, "ana", "before")
+            shutil.copy(mesh.data_directory / "administrator.json", radio.data_directory)
+            options = ("--data-directory", radio.data_directory, "--node", "dee", "--wait")
+            status, output = run_cellmesh("roster", "revoke", "cho", *options)
+            assert status == 0, output
+            with mesh.connect("ana") as ana:
+                wait_until(lambda: ana.get_node("cho").state == "gone")
+            deliver_message(dee, "ana", "after")
+
+
 @pytest.fixture
 def invoke(tmp_path, monkeypatch):
     """Run a command in this process, without its umask and log handler."""
@@ -124,10 +143,11 @@ def invoke(tmp_path, monkeypatch):
 def test_radios_share_the_network_key_and_hold_only_their_own_private_key(invoke, tmp_path):
     assert invoke("provision ANA --data-directory mesh --output ana").exit_code == 0
     keys = json.loads((tmp_path / "mesh" / "keys.json").read_text())
+    administrator = json.loads((tmp_path / "mesh" / "administrator.json").read_text())
     for address, name in enumerate(["ridge", "ana"]):
         paths = [path for path in (tmp_path / name).rglob("*") if path.is_file()]
         contents = "".join(path.read_text() for path in paths)
-        assert keys["network"]["key"] in contents
+        assert keys["network"]["key"] in contents and administrator["key"] not in contents
         private_keys = [node["private_key"] for node in keys["nodes"].values()]
         assert [key for key in private_keys if key in contents] == [private_keys[address]]
         assert len(base64.b64decode(private_keys[address])) == 32

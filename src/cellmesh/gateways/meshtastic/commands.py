@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 from google.protobuf.message import DecodeError
@@ -17,9 +17,15 @@ from cellmesh.gateways.meshtastic.schema import (
     RoutingError,
     decode_message,
 )
+from cellmesh.gateways.meshtastic.text_commands import TextCommand, parse_command
 from cellmesh.gateways.meshtastic.translation import format_node_id, get_node_number
 from cellmesh.gateways.meshtastic.waypoints import ICONS, NEVER_EXPIRY_TIME
-from cellmesh.protocol.values import MAX_MESSAGE_SIZE_BYTES, UNITS_PER_DEGREE
+from cellmesh.gateways.presentation import truncate_text
+from cellmesh.protocol.values import (
+    MAX_EMERGENCY_SIZE_BYTES,
+    MAX_MESSAGE_SIZE_BYTES,
+    UNITS_PER_DEGREE,
+)
 
 # The official CLI sends `--setlat 38` as 38 units of 1e-7 degrees. This range is 2 m wide.
 MAX_AMBIGUOUS_COORDINATE_UNITS = 180
@@ -45,11 +51,13 @@ def convert_errors_to_refusals() -> Iterator[None]:
         raise PacketRefusedError(RoutingError.BAD_REQUEST, str(error)) from error
 
 
-def execute_packet(node: NodeClient, packet: Any) -> Write | None:
-    """Return the write that the `MeshPacket` caused, if any."""
+def execute_packet(node: NodeClient, packet: Any, channels: Sequence[str] | None) -> Write | None:
+    """Return the write that the `MeshPacket` caused, if any. `channels` are the handshake's."""
     port_number = packet.decoded.portnum
+    if command := parse_command(packet):
+        return _execute_command(node, packet, command)
     if port_number in TEXT_PORT_NUMBERS:
-        return _send_text(node, packet)
+        return _send_text(node, packet, channels)
     if port_number == PortNumber.WAYPOINT_APP:
         return _write_waypoint(node, packet)
     if port_number == PortNumber.ADMIN_APP:
@@ -66,6 +74,32 @@ def describe_deviation(packet: Any, write: Write | None) -> str | None:
         expiry_time = decode_message("Waypoint", packet.decoded.payload).expire
         return EXPIRY_WARNING if 0 < expiry_time < NEVER_EXPIRY_TIME else None
     return None
+
+
+def _execute_command(node: NodeClient, packet: Any, command: TextCommand) -> Write:
+    if command.name == "clear":
+        return node.clear_emergency()
+    key = create_idempotency_key(packet.id)
+    if command.name == "order":
+        return node.send_message(_get_recipient(node, packet), command.text, key, confirm=True)
+    text = truncate_text(command.text, MAX_EMERGENCY_SIZE_BYTES)
+    write = node.set_emergency(text)
+    if text != command.text:  # A call for help is not refused for its length.
+        whole_text = truncate_text(command.text, MAX_MESSAGE_SIZE_BYTES)
+        _send_alert(node, _get_recipient(node, packet), whole_text, whole_text, key)
+    return write
+
+
+def _send_alert(
+    node: NodeClient, recipient: str, text: str, fallback_text: str, key: str
+) -> SentMessage:
+    """The official client awaits no answer to an alert, so one over the rate limit would be lost
+    unnoticed. It goes as `fallback_text`, which repeats any other cause of a refusal.
+    """
+    try:
+        return node.send_message(recipient, text, key, urgent=True)
+    except RequestRefusedError:
+        return node.send_message(recipient, fallback_text, key)
 
 
 def _write_waypoint(node: NodeClient, packet: Any) -> CellWrite:
@@ -90,7 +124,7 @@ def _write_waypoint(node: NodeClient, packet: Any) -> CellWrite:
     return node.set_place(name, [position], category, waypoint.description, waypoint.id or None)
 
 
-def _send_text(node: NodeClient, packet: Any) -> SentMessage:
+def _send_text(node: NodeClient, packet: Any, channels: Sequence[str] | None) -> SentMessage:
     payload = packet.decoded.payload
     if len(payload) > MAX_MESSAGE_SIZE_BYTES:
         raise PacketRefusedError(
@@ -103,18 +137,15 @@ def _send_text(node: NodeClient, packet: Any) -> SentMessage:
             f"the reaction has reply_id={packet.decoded.reply_id}, which is no message that this "
             "node has; send the answer as a text",
         )
-    recipient, key = _get_recipient(node, packet), create_idempotency_key(packet.id)
+    recipient, key = _get_recipient(node, packet, channels), create_idempotency_key(packet.id)
     if packet.decoded.portnum == PortNumber.ALERT_APP:
-        # The official client awaits no answer to an alert, so one over the rate limit would be
-        # lost unnoticed. It goes as a labelled text, which repeats any other cause of a refusal.
-        with contextlib.suppress(RequestRefusedError):
-            return node.send_message(recipient, payload.decode(), key, urgent=True)
+        return _send_alert(node, recipient, payload.decode(), text, key)
     return node.send_message(recipient, text, key)
 
 
-def _get_recipient(node: NodeClient, packet: Any) -> str:
+def _get_recipient(node: NodeClient, packet: Any, channels: Sequence[str] | None) -> str:
     if packet.to == BROADCAST_NODE_NUMBER:
-        channels = node.get_info().channels
+        channels = node.get_info().channels if channels is None else channels
         if packet.channel >= len(channels):
             raise PacketRefusedError(
                 RoutingError.NO_CHANNEL, f"the node has no channel with index={packet.channel}"

@@ -82,7 +82,9 @@ class NodeMirror(NodeFollower):
         self.node_id = f"{locator.mesh_id}-{locator.address}"  # Differs for any other gateway.
         self.first_attempt_event = threading.Event()
         self._sighting_log = sighting_log
-        self.incident_log = IncidentLog(open_incident_store(locator), len(locator.node_names))
+        self.incident_log = IncidentLog(
+            open_incident_store(locator), len(locator.read_node_names())
+        )
         self.place_log = PlaceLog(locator.get_state_path("page-places", "json"))
         self.pending_place_count = 0
         self._health = Health()

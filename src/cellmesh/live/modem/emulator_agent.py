@@ -36,10 +36,10 @@ def resolve_modem_nodes(
     """Validate the values of `--modem`, and return their addresses."""
     nodes = sorted(set(map(mesh.manifest.get_address, names)))
     for node in nodes:
-        if node not in mesh.manifest.list_share_addresses(0):
+        if share := mesh.manifest.get_share(node):
             raise InputError(
                 f"--modem needs a node of share 0, but {mesh.manifest.node_names[node]!r} is of "
-                f"share {node % mesh.manifest.share_count}"
+                f"share {share}"
             )
     if nodes and speed != 1:
         raise InputError(f"--modem runs in real time, so it needs --speed 1, not {speed:g}")

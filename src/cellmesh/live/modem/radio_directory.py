@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import msgspec
 
+from cellmesh.client.administrator_file import AdministratorFile, write_administrator_file
 from cellmesh.client.directory import DataDirectory, Manifest
 from cellmesh.errors import InputError
 from cellmesh.live.keys import MeshKeys
@@ -67,12 +68,14 @@ def provision_radio(
         FORMAT_VERSION,
         address,
         config,
-        mesh.keys.select_nodes([address]),
+        mesh.keys.select_nodes([address], mesh.administrator_key),
         site if node.kind in (NodeKind.REPEATER, NodeKind.BASE) else None,
     )
     # Each node is a share of its own, so `backup` and `restore` select this one.
     share_count = len(mesh.manifest.node_names)
-    manifest = msgspec.structs.replace(mesh.manifest, share=address, share_count=share_count)
+    manifest = msgspec.structs.replace(
+        mesh.manifest, share=address, share_count=share_count, added_radios=()
+    )
     with contextlib.ExitStack() as stack:
         stack.enter_context(lock_directory(output))
         if output.get_store_directory(0).parent.exists():
@@ -83,6 +86,7 @@ def provision_radio(
                 raise InputError(f"another command has just created a mesh in {directory.path}")
             begin_creation(directory, request, is_first_claim)
             write_mesh(directory, mesh)
+            write_administrator_file(directory, AdministratorFile(mesh.administrator_key))
         try:  # The manifest is last, so an interrupted command can be repeated.
             write_private_file(output.radio_path, msgspec.json.encode(radio))
             write_private_file(output.manifest_path, msgspec.json.encode(manifest))

@@ -246,6 +246,8 @@ class Presence:
             has_shut_down=is_gone and end is not None,
             is_last_write_missing=end is not None and not self._has_texts(address, end.value[-1]),
             is_reader_isolated=is_isolated,
+            roster_name=self._directory.get_roster_name(address),
+            is_revoked=self._directory.is_revoked(address),
         )
 
     def _find_naming_us(self, cell: Cell) -> int:
@@ -384,6 +386,11 @@ class Presence:
         if self._directory.get_member(address) is None:
             self._is_live[address] = True  # No client sees it before `note_member`.
             return
+        if self._directory.is_revoked(address):
+            self._is_live[address] = False
+            if address not in self._gone:
+                self._set_gone(address, True)
+            return
         heard_us, end = self.heard_us[address], self._get_end(address)
         deadline_us = self._get_silence_start_us(address) + GONE_TIMEOUT_US
         is_live = now_us < heard_us + GONE_TIMEOUT_US
@@ -437,7 +444,7 @@ class Presence:
             proof_us = proofs_us[kind][address]
             if text_mask >> kind & 1:
                 proof_us = max(proof_us, proofs_us[TELEMETRY][address])
-            if proof_us < max(since_us, self._min_proofs_us.get((address, kind), 0)):
+            if proof_us < max(since_us, self._min_proofs_us.get((address, kind), since_us)):
                 self._vouched_masks[address] &= ~(1 << kind)
             else:
                 self._vouched_masks[address] |= 1 << kind

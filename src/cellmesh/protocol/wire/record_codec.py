@@ -5,7 +5,6 @@ from typing import Any, NamedTuple
 from cellmesh.protocol.core.recipients import (
     FIRST_CHANNEL_CODE,
     FIRST_HASHED_CODE,
-    list_roster_channels,
 )
 from cellmesh.protocol.core.records import (
     CHAIN_ID_BITS,
@@ -16,7 +15,6 @@ from cellmesh.protocol.core.records import (
     KIND_COUNT,
     LOSS,
     MAX_LINK_COUNT,
-    MEMBER,
     POSITION,
     ROW_KINDS,
     SECOND_MS,
@@ -31,7 +29,7 @@ from cellmesh.protocol.core.records import (
     get_chain_id,
 )
 from cellmesh.protocol.core.rows import TICK_MS
-from cellmesh.protocol.provisioning import ADDRESS_BITS, KEY_SIZE_BYTES, Network, NodeKind
+from cellmesh.protocol.provisioning import ADDRESS_BITS, Network
 from cellmesh.protocol.values import (
     MAX_DISPLAY_NAME_SIZE_BYTES,
     MAX_EMERGENCY_SIZE_BYTES,
@@ -47,12 +45,12 @@ from cellmesh.protocol.values import (
 )
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
 from cellmesh.protocol.wire.place_codec import read_place, write_place
+from cellmesh.protocol.wire.roster_codec import MEMBERSHIP_KINDS, read_membership, write_membership
 from cellmesh.protocol.wire.text_codec import read_text, write_text
 
 ROTATED_KIND_COUNT = 10  # Their codes start at `END`, so that it has the shortest.
 COORDINATE_ORDER = 9
 TYPICAL_TEMPERATURE_C = 22
-NODE_KINDS = tuple(kind.value for kind in NodeKind)
 HASHED_CODE_BITS = 33
 MAX_STAMP_CODE = 1 << 50  # Of a folded difference in milliseconds.
 STAMP_ORDER = 3
@@ -158,38 +156,12 @@ def read_value(reader: BitReader, kind: int) -> Any:
     )
 
 
-def _write_member(writer: BitWriter, network: Network, value: Any) -> None:
-    name, kind, channels, public_key = value
-    write_text(writer, name)
-    writer.write_unsigned(NODE_KINDS.index(kind))
-    writer.write_bytes(public_key)
-    roster_channels = list_roster_channels(network)
-    writer.write_unsigned(len(channels), 2)
-    for channel in channels:
-        if writer.write_flag(channel in roster_channels):
-            writer.write_unsigned(roster_channels.index(channel), 2)
-        else:
-            write_text(writer, channel)
-
-
-def _read_member(reader: BitReader, network: Network) -> tuple[Any, ...]:
-    name, kind = read_text(reader), NODE_KINDS[reader.read_unsigned(0, len(NODE_KINDS) - 1)]
-    public_key, roster_channels = reader.read_bytes(KEY_SIZE_BYTES), list_roster_channels(network)
-    channels = tuple(
-        roster_channels[reader.read_unsigned(2, len(roster_channels) - 1)]
-        if reader.read_flag()
-        else read_text(reader)
-        for _ in range(reader.read_unsigned(2))
-    )
-    return name, kind, channels, public_key
-
-
 def _write_cell(writer: BitWriter, network: Network, cell: Cell, context: RecordContext) -> None:
     _write_implied(writer, cell.owner, context.sender, ADDRESS_BITS)
     _write_kind(writer, cell.kind)
     _write_stamp(writer, cell.stamp, context.time_ms)
-    if cell.kind == MEMBER:
-        _write_member(writer, network, cell.value)
+    if cell.kind in MEMBERSHIP_KINDS:
+        write_membership(writer, network, cell)
     elif cell.kind in PLACE_KINDS:
         write_place(writer, network, cell.value)
     elif cell.kind == END:
@@ -206,8 +178,8 @@ def _read_cell(reader: BitReader, network: Network, context: RecordContext) -> C
     owner = _read_implied(reader, context.sender, ADDRESS_BITS)
     kind = _read_kind(reader)
     stamp = _read_stamp(reader, context.time_ms)
-    if kind == MEMBER:
-        return Cell(owner, kind, stamp, _read_member(reader, network))
+    if kind in MEMBERSHIP_KINDS:
+        return Cell(owner, kind, stamp, read_membership(reader, network, owner, kind))
     if kind in PLACE_KINDS:
         return Cell(owner, kind, stamp, read_place(reader, network))
     if kind != END:
