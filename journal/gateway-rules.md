@@ -65,6 +65,9 @@ drafts are stored in the browser, for each address and port of the page. Its tab
 - Names, statuses and messages are only ever text. A display name appears after the provisioned
   name, never in place of it. It finds a radio in **To**, but only the provisioned name addresses it.
 
+Places survive the loss of the node's disk in `gateways/page-places-ADDRESS.json` (format version 1). GPX has them as waypoints or closed tracks. The incident
+log's `places.geojson` has every version, with `seen_time` and `end_time`. Its CSV files also put an apostrophe before text that would be read as a number or a date.
+
 ## Meshtastic clients
 
 While the node is down, a handshake waits for it. The CLI gives up after 30 s.
@@ -100,6 +103,9 @@ Each new connection gets every active emergency, a dead radio's too, with the sa
 
 Short names are distinct abbreviations of the provisioned names: `c073` for `crew07-3`. A node whose
 abbreviation is taken gets `#` and the last three digits of its ID.
+
+A `/sos` text over 40 bytes is also sent whole, as an urgent message. `/missing` names up to 20 radios. A waypoint with a recipient is refused, and one
+with an unknown icon becomes a marker. Each connection gets the last 256 deletions of places, from `gateways/meshtastic-places-ADDRESS.json` (format version 1).
 
 ### Unread texts
 

@@ -64,7 +64,8 @@ Keys of summary.json:
   to the reader for 8 unbroken minutes within the last 14.5, or the reader accepted a frame from it
   within the last 14.5. A shutdown excuses a report until the owner's next boot, and for up to 15.5
   minutes while the reader has shown nothing from that boot. A report restored at boot is no
-  transition if the reader's current disk had reported it, and had not shown the owner since.
+  transition if the reader's current disk had reported it, and had not shown the owner since. A
+  frame that arrives during the sync of a report, and withdraws it, counts as accepted after it.
 - `late_gone_count`: Owners shown by a running, unpaused reader 15.5 minutes after any node last
   received a frame from them; after 15.5 unbroken minutes in another partition; or 120 s after a
   shutdown, if the pair was settled and the reader stayed connected to a holder of the notice: a
