@@ -53,8 +53,7 @@ class Probe:
         self.start_s = read_clock_s()
         self.ready_s = create_shared_array(node_count)
         self.last_grants = create_shared_array(node_count, len(GRANT_FIELDS))
-        self.worker_ends_s = create_shared_array(16, 1024)  # By parallel map and first item.
-        self.map_starts_s: list[float] = []
+        self.item_ends_s: list[tuple[np.ndarray, int]] = []  # With the process count of each map.
         self.marks_s: dict[str, float] = {}
         self.grant_log = bytearray()
         self.windows: list[tuple[float, ...]] = []  # Start, end, and the earliest node's grant.
@@ -75,8 +74,7 @@ class Probe:
             (Scheduler, "_run_window", self._time_window),
             (ProcessPool, "close", self._time_close),
             (runner, "write_history", self._time_history),
-            (parallel, "_serve_items", self._time_worker),
-            (parallel.multiprocessing, "get_context", self._count_map),
+            (parallel, "_start_processes", self._time_map),
         )
         with contextlib.ExitStack() as stack:
             for owner, name, wrapper in wrappers:
@@ -138,18 +136,16 @@ class Probe:
         write_history(*arguments)
         self.marks_s["finalize"] = read_clock_s()
 
-    def _count_map(self, get_context: Callable, *arguments: Any) -> Any:
-        self.map_starts_s.append(read_clock_s())
-        return get_context(*arguments)
+    def _time_map(self, start: Callable, function: Callable, items: Any, count: int) -> Any:
+        ends_s = create_shared_array(len(items))
+        self.item_ends_s.append((ends_s, count))
 
-    def _time_worker(self, serve: Callable, function: Callable, items: Any, *pipe: Any) -> None:
-        def call_function(item: Any) -> Any:
-            result = function(item)
-            index = items[0][0] if isinstance(items[0], range) else items[0] or 0
-            self.worker_ends_s[len(self.map_starts_s) - 1, index] = read_clock_s()
+        def call_function(index: int) -> Any:
+            result = function(items[index])
+            ends_s[index] = read_clock_s()
             return result
 
-        serve(call_function, items, *pipe)
+        return start(call_function, range(len(items)), count)
 
 
 def _wrap_function(function: Callable, wrapper: Callable) -> Callable:
@@ -162,9 +158,9 @@ def print_phases(probe: Probe) -> None:
     begin_s = probe.start_s
     for phase, end_s in probe.marks_s.items():
         groups = {"start": [probe.ready_s], "simulate": [last_grants_s]}.get(phase) or [
-            ends_s[ends_s > 0]
-            for start_s, ends_s in zip(probe.map_starts_s, probe.worker_ends_s, strict=False)
-            if begin_s <= start_s < end_s
+            ends_s[-process_count:]  # The last item of each process.
+            for ends_s, process_count in probe.item_ends_s
+            if begin_s <= ends_s[0] < end_s
         ]
         finishes = "; ".join(
             f"{len(times_s)}: {format_figures(np.percentile(times_s - probe.start_s, PERCENTILES))}"

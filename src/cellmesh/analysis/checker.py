@@ -2,6 +2,7 @@
 
 import json
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -22,8 +23,8 @@ from cellmesh.analysis.metrics.convergence import PeriodResult
 from cellmesh.analysis.metrics.delays import measure_messages, summarize_messages
 from cellmesh.analysis.metrics.isolation import list_repeater_coverage, measure_isolation
 from cellmesh.analysis.metrics.percentiles import Figures, Samples, encode_figure
-from cellmesh.analysis.parallel import start_call
-from cellmesh.analysis.reader_pass import ReaderPass
+from cellmesh.analysis.parallel import map_in_processes, start_call
+from cellmesh.analysis.reader_pass import ReaderPass, ReaderTotals
 from cellmesh.analysis.replacement import open_replacement
 from cellmesh.analysis.truth.run import Run
 from cellmesh.analysis.verdicts import judge_promises
@@ -68,15 +69,11 @@ def check_run(
     history = History(output_directory)
     validate_scenario_files(output_directory, history.manifest)
     with start_call(partial(list_repeater_coverage, history.scenario), job_count) as get_coverage:
-        run = Run(history)
+        run = Run(history, job_count)
         readers = ReaderPass(run)
         totals = readers.process_readers(job_count)
         repeater_coverage = get_coverage()
-    log = totals.log
-    check_owners(run, totals.first_held_us, log)
-    check_messages(run, log)
-    check_roster(run, log)
-    check_stuck_copies(run, totals.outdated_periods, totals.first_held_us, log)
+    log = _run_checks(run, totals, job_count)
     isolation = measure_isolation(run, repeater_coverage)
     outcomes = measure_messages(run, readers.periods)
     message_figures, excluded_shares = summarize_messages(outcomes)
@@ -135,6 +132,24 @@ def check_run(
         [each for each in findings if each.kind == ViolationKind.STUCK_COPY],
         lags,
     )
+
+
+def _run_checks(run: Run, totals: ReaderTotals, job_count: int) -> ViolationLog:
+    """Return the readers' log, with the violations of all other checks."""
+
+    def collect_violations(check: Callable[[ViolationLog], None]) -> ViolationLog:
+        check(log := ViolationLog())
+        return log
+
+    checks = [
+        partial(check_owners, run, totals.first_held_us),
+        partial(check_messages, run),
+        partial(check_roster, run),
+        partial(check_stuck_copies, run, totals.outdated_periods, totals.first_held_us),
+    ]
+    for log in map_in_processes(collect_violations, checks, job_count):
+        totals.log.merge(log)
+    return totals.log
 
 
 def _read_wall_time_s(summary_path: Path, history_sha256: str) -> float | None:

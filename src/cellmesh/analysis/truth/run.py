@@ -1,6 +1,9 @@
 """The reconstructed run, which all checks and metrics share."""
 
+from functools import partial
+
 from cellmesh.analysis.history.reading import History
+from cellmesh.analysis.parallel import start_call
 from cellmesh.analysis.truth.connectivity import Connectivity
 from cellmesh.analysis.truth.disks import DiskLineage
 from cellmesh.analysis.truth.lifecycle import Lifecycle
@@ -13,7 +16,7 @@ from cellmesh.channel.propagation import Propagation
 
 
 class Run:
-    def __init__(self, history: History) -> None:
+    def __init__(self, history: History, job_count: int = 1) -> None:
         self.history = history
         self.node_names = [node.name for node in history.scenario.nodes]
         self.propagation = Propagation(history.scenario)
@@ -21,9 +24,9 @@ class Run:
         self.disks = DiskLineage(history)
         self.sessions = index_sessions(history)
         self.roster = RosterHistory(history)
-        self.connectivity = Connectivity(
-            history, self.lifecycle, self.propagation, self.roster.revoked_us
-        )
-        self.outages = Outages(history)
-        self.versions = VersionIndex(history)
-        self.ledger = MessageLedger(history, self.roster)
+        arguments = (history, self.lifecycle, self.propagation, self.roster.revoked_us)
+        with start_call(partial(Connectivity, *arguments), job_count) as get_connectivity:
+            self.outages = Outages(history)
+            self.versions = VersionIndex(history)
+            self.ledger = MessageLedger(history, self.roster)
+            self.connectivity = get_connectivity()

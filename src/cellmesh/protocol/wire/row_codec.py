@@ -40,7 +40,7 @@ SUBTICK_BITS = 5  # For the seconds.
 DIFFERENCE_ORDER = 3  # Crew members are about 4 grid cells apart on each axis.
 MAX_NEIGHBOUR_GAP = 12  # Rows whose addresses are farther apart are not of one crew.
 
-# In Python 3.11 these cost a third of `Form.FIX` and of a named tuple's constructor.
+# In Python 3.11, `Form.FIX` takes 0.1 µs, and a named tuple's constructor twice as long as this.
 _HEARTBEAT, _FIX, _FULL = Form
 _create_tuple = tuple.__new__
 
