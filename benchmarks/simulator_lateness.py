@@ -65,8 +65,9 @@ def measure_lateness(directory: Path, warmup_s: float, duration_s: float) -> dic
     figures: dict[str, object] = {"reception_count": counts.total()}
     figures |= {name: find_percentile(counts, value) for name, value in PERCENTILES.items()}
     if DataDirectory(directory).read_manifest().share == 0:
-        status = MeshClient(directory).get_status()
-        figures["transmission_counts"] = msgspec.to_builtins(status.transmission_counts)
+        sent = msgspec.structs.asdict(MeshClient(directory).get_status().transmission_counts)
+        figures["transmission_counts"] = sent  # Since the mesh started.
+        figures["dropped_share"] = sent["dropped"] / sum(sent.values())
     return figures
 
 

@@ -30,8 +30,8 @@ class Case(NamedTuple):
 
 
 MILLBROOK = "simulator_speed.py millbrook"
-ALL_CORES = Case(MILLBROOK, [Mark("times_real_time", 30, True)])
-IN_PROCESS = Case(f"{MILLBROOK} -- --in-process", [Mark("times_real_time", 10, True)])
+ALL_CORES = Case(MILLBROOK, [Mark("times_real_time", 50, True)])
+IN_PROCESS = Case(f"{MILLBROOK} -- --in-process", [Mark("times_real_time", 20, True)])
 TWO_CORES = Case(MILLBROOK, [Mark("times_real_time", 3, True)], "-- --duration 1800")
 LONG_RUN = Case(
     "simulator_long_run.py district",
@@ -41,9 +41,9 @@ LONG_RUN = Case(
 THOUSAND_CASES = [
     Case(
         "simulator_speed.py thousand --memory",
-        [Mark("times_real_time", 12, True), Mark("peak_pss_gb", 12), Mark("ready_s", 15)],
+        [Mark("times_real_time", 25, True), Mark("peak_pss_gb", 12), Mark("ready_s", 15)],
     ),
-    Case("simulator_lateness.py thousand", [Mark("p99_ms", 20)]),
+    Case("simulator_lateness.py thousand", [Mark("p99_ms", 20), Mark("dropped_share", 0.001)]),
 ]
 
 

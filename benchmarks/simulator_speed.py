@@ -19,6 +19,14 @@ from pathlib import Path
 from cellmesh.scenario.loading import load_scenario
 
 MEMORY_SAMPLE_INTERVAL_S = 10
+PROGRAM = "from cellmesh.cli.main import main; main()"
+# In-process, nodes that receive the same frame share its decryption and decoding.
+CACHE_REMOVAL = """
+from cellmesh.protocol.sync import framing
+from cellmesh.protocol.wire import envelope
+framing.decode_items = framing.decode_items.__wrapped__
+envelope.decrypt_with_nonce = envelope.decrypt_with_nonce.__wrapped__
+"""
 
 
 def list_children(process_id: int) -> list[int]:
@@ -37,13 +45,13 @@ def read_pss_bytes(process_id: int) -> int:
 
 
 def measure_run(
-    scenario: str, run_arguments: list[str], core_count: int, samples_memory: bool
+    scenario: str, run_arguments: list[str], core_count: int, samples_memory: bool, program: str
 ) -> dict[str, object]:
     """`ready_s` is the time until all node processes exist."""
     process_count = 0 if "--in-process" in run_arguments else len(load_scenario(scenario).nodes)
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:core_count])
     with tempfile.TemporaryDirectory() as output_directory:
-        command = [sys.executable, "-m", "cellmesh", "run", scenario, "--output", output_directory]
+        command = [sys.executable, "-c", program, "run", scenario, "--output", output_directory]
         start_s = time.monotonic()
         launcher = subprocess.Popen([*command, *run_arguments], stdout=subprocess.DEVNULL)
         while len(list_children(launcher.pid)) < process_count and launcher.poll() is None:
@@ -78,10 +86,12 @@ def main() -> None:
     parser.add_argument("scenario")
     parser.add_argument("--cores", type=int, default=os.cpu_count())
     parser.add_argument("--memory", action="store_true", help="sample the total PSS")
+    parser.add_argument("--without-decode-caches", action="store_true")
     parser.add_argument("run_arguments", nargs="*", help="after --, passed to `cellmesh run`")
     arguments = parser.parse_intermixed_args()
+    program = (CACHE_REMOVAL if arguments.without_decode_caches else "") + PROGRAM
     figures = measure_run(
-        arguments.scenario, arguments.run_arguments, arguments.cores, arguments.memory
+        arguments.scenario, arguments.run_arguments, arguments.cores, arguments.memory, program
     )
     print(json.dumps(figures))
 
