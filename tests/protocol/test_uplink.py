@@ -137,7 +137,7 @@ def test_notice_reserves_a_window_for_the_last_status(start_mesh, has_last_statu
     if has_last_status:
         radio.node.write_status(radio.now_us, "need help")
     radio.node.begin_shutdown(radio.now_us)
-    _, body = radio.node._gossip.uplink.build_report(slot, False, radio.now_us)
+    body = radio.node._gossip.uplink.build_report(slot, False, radio.now_us).body
     assert (list_cell_kinds(body), Reservation in map(type, body.items)) == ([END], has_last_status)
 
 

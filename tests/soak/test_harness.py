@@ -47,7 +47,8 @@ def find_kinds(case, output_directory, node_factory=None):
 def test_seeds_cover_every_fault_shape_and_size():
     cases = [create_case(seed) for seed in range(1, 121)]
     names = {fault.name for case in cases for fault in case.faults}
-    assert names == set(ALL_SCRIPTS) - {"write_emergencies", "write_places"}  # An option adds them.
+    optional_names = {"write_emergencies", "write_places", "change_roster"}
+    assert names == set(ALL_SCRIPTS) - optional_names
     size_names = {draw_size_class(seed).name for seed in range(1, 501)}  # The rarest has 1.5%.
     assert size_names == {"tiny", "small", "medium", "large", "long"}
     assert len({case.scenario.name.rpartition("-")[0] for case in cases}) == 4
