@@ -25,7 +25,6 @@ from cellmesh.protocol.sync.relay import Relay
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.uplink import Uplink
 from cellmesh.protocol.sync.urgency import URGENT_SLOT_COUNT
-from cellmesh.protocol.sync.vouching import DENSE_STALE_AGE_US, STALE_AGE_US
 from cellmesh.protocol.sync.window import BACKLOG_RECORD_COUNT, Window
 from cellmesh.protocol.wire.envelope import HIGH_SLOT_SIZE_BYTES
 from cellmesh.protocol.wire.frames import (
@@ -248,7 +247,6 @@ class Gossip:
         is_dense = len(margins_db) > MAX_SPARSE_COUNT
         self.uplink.reporter.has_many_repeaters = self._liveness.has_many_repeaters = is_dense
         self._peers.is_enabled = is_dense and not self._backbone.is_relay
-        self.uplink.voucher.stale_age_us = DENSE_STALE_AGE_US if is_dense else STALE_AGE_US
         self._offers.expire_records(now_us)
         # A radio that was cut off relays until it has a route, but needs no other node's mail.
         backbone = self._backbone

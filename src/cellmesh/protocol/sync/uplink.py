@@ -17,7 +17,7 @@ from cellmesh.protocol.sync.framing import Framer, OutgoingFrame
 from cellmesh.protocol.sync.relay import create_update
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.reporter import Reporter
-from cellmesh.protocol.sync.vouching import Voucher
+from cellmesh.protocol.sync.vouching import STALE_AGE_US, Voucher
 from cellmesh.protocol.sync.window import Window
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
@@ -331,10 +331,7 @@ class Uplink:
         if is_failing and Route not in map(type, body.items):
             self._add_route(body, now_us)
         # Of a group of unheard radios, whichever frame gets through has to renew them all.
-        if (
-            self.reporter.get_unheard_us(now_us) > self.voucher.stale_age_us
-            or self.window.are_turns_lost
-        ):
+        if self.reporter.get_unheard_us(now_us) > STALE_AGE_US or self.window.are_turns_lost:
             self.voucher.add_sets(body, 0, now_us, None)
         self.confirmations.fill_spare_room(body, now_us)
         if has_due_records:
