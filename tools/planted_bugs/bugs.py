@@ -106,6 +106,7 @@ PLANTED_BUGS = (
         "core/presence.py",
         "return end if self.heard_us[address] <=",
         "return end if True or self.heard_us[address] <=",
+        only_delays=True,  # The owner's next write ends its effect.
     ),
     PlantedBug(
         "never report an owner gone that is catching up",

@@ -48,9 +48,10 @@ FAULT_SCRIPTS: dict[str, ScriptFactory] = {
         frame_faults.replay_frames,
     )
 }
-# Sequences that overlapping faults seldom produce. A case has one of them with some probability.
+# Sequences that overlapping faults seldom produce. A case has each with some probability.
 DIRECTED_SCRIPTS: dict[str, ScriptFactory] = {
-    script.__name__: script for script in (network_faults.bring_old_session,)
+    script.__name__: script
+    for script in (network_faults.bring_old_session, network_faults.hide_message)
 }
 FIRE_DAY_SCRIPTS: dict[str, ScriptFactory] = {
     script.__name__: script for script in (fire_day.write_emergencies, fire_day.write_places)
@@ -187,9 +188,10 @@ def create_case(seed: int) -> SoakCase:
     node_count = len(scenario.nodes)
     late_partition_size = rng.randrange(1, node_count) if rng.random() < 0.25 else 0
     faults = draw_faults(rng, size, fault_end_s)
-    if variation_rng.random() < DIRECTED_FAULT_PROBABILITY:
-        start_s = round(variation_rng.uniform(0, fault_end_s / 3), 3)
-        faults += (Fault(len(faults) + 1, variation_rng.choice(list(DIRECTED_SCRIPTS)), start_s),)
+    for name in DIRECTED_SCRIPTS:
+        if variation_rng.random() < DIRECTED_FAULT_PROBABILITY:
+            start_s = round(variation_rng.uniform(0, fault_end_s / 3), 3)
+            faults += (Fault(len(faults) + 1, name, start_s),)
     return SoakCase(
         seed,
         PROTOCOL,

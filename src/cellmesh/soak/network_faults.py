@@ -100,6 +100,29 @@ def bring_old_session(context: FaultContext, rng: random.Random) -> Script:
     context.apply_action(Action.HEAL, owner)
 
 
+def hide_message(context: FaultContext, rng: random.Random) -> Script:
+    """Leave a message with one absent holder, and wipe its sender before or after its next one."""
+    sender = context.draw_node(rng)
+    holder, recipient = context.find_nearest_node(sender), draw_recipient(context, rng, sender)
+    context.apply_action(Action.PARTITION, sender, holder)
+    context.send_message(sender, recipient, "hidden")
+    yield rng.uniform(60, 150)
+    context.apply_action(Action.PARTITION, holder)
+    links = [(node, sender) for node in range(len(context.nodes)) if node != sender]
+    if is_wiped_first := rng.random() < 0.3:
+        yield from restart_node(context, rng, sender, Action.WIPE, max_downtime_s=5)
+    else:  # The sender hears no request for the hidden message.
+        context.set_links_blocked(links, True)
+    context.apply_action(Action.HEAL, sender)
+    context.send_message(sender, recipient, "later")
+    yield rng.uniform(20, 60)
+    if not is_wiped_first:
+        context.set_links_blocked(links, False)
+        yield from restart_node(context, rng, sender, Action.WIPE, max_downtime_s=5)
+    yield rng.uniform(60, 600)
+    context.apply_action(Action.HEAL, holder)
+
+
 def leave_for_long(context: FaultContext, rng: random.Random) -> Script:
     """Keep a node away for most of the remaining time, so that tick and frame counters wrap."""
     node = context.draw_node(rng)
