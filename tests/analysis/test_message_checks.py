@@ -141,6 +141,35 @@ def test_gap_notice_from_number_0_includes_earlier_sessions_of_that_disk(history
     assert count_violations(history) == expected
 
 
+@pytest.mark.parametrize(
+    ("recovery_s", "is_connected", "expected"),
+    [
+        (15.5, False, {}),
+        (15.5, True, {"avoidable_gap_notice": 1}),
+        (16.5, False, {"loss_without_gap_notice": 1}),
+    ],
+)
+def test_gap_notice_from_number_0_includes_what_was_recovered_within_its_range(
+    history, recovery_s, is_connected, expected
+):
+    lost = history.send(0, 10, "node-1")
+    history.hold(2, 11, lost)
+    history.acknowledge(12, lost)
+    history.restart(0, 13, "wipe")
+    first = history.send(0, 15, "node-1")
+    if recovery_s < 16:
+        history.hold(0, recovery_s, lost)
+    last = history.send(0, 16, "node-1")
+    if recovery_s > 16:
+        history.hold(0, recovery_s, lost)
+    later = history.send(0, 17, "node-1")
+    history.add_action(20, "partition", 0 if is_connected else 1)
+    history.notice_gap(1, 30, (*first[:2], 0), last)
+    history.deliver(1, 30, later)
+    history.add_action(40, "heal")
+    assert count_violations(history) == expected
+
+
 @pytest.mark.parametrize("is_synced", [True, False])
 def test_skipped_message_is_a_silent_loss(history, is_synced):
     history.send(0, 10, is_synced=is_synced)

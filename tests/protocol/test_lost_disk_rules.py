@@ -116,16 +116,38 @@ def test_request_of_a_session_gets_no_message_of_a_sibling_branch(ana, ben, cho)
     assert list_answers(ben, cho, ana) == missing
 
 
+def test_wiped_owner_shows_no_earlier_status_before_the_later_one_returns(ana):
+    earlier, later = (write_version(ana, STATUS, index) for index in range(2))
+    ana.wipe().merge_records(earlier)
+    ana.timeline.advance(80)
+    view = ana.view_owner(ana)
+    assert (STATUS in view.cells, view.last_known[STATUS].copy.value) == (False, earlier.value)
+    ana.merge_records(later)
+    ana.timeline.advance(80)
+    assert STATUS not in ana.view_owner(ana).cells
+    ana.timeline.advance(10)
+    assert ana.view_owner(ana).cells[STATUS].copy.value == later.value
+
+
+def test_write_after_an_adoption_is_readable_at_once(ana):
+    earlier = write_version(ana, STATUS, 0)
+    ana.wipe().merge_records(earlier)
+    ana.write_status(earlier.value)
+    assert STATUS in ana.view_owner(ana).cells
+
+
 @pytest.mark.parametrize("has_later_write", [False, True])
 def test_wiped_owner_shows_the_last_status_that_it_hears(ana, has_later_write):
     """Both runs have the same empty disk and input, until the later write's holder returns."""
     earlier = write_version(ana, STATUS, 0)
     later = write_version(ana, STATUS, 1) if has_later_write else earlier
     ana.wipe().merge_records(earlier)
+    ana.timeline.advance(120)
     view = ana.view_owner(ana).cells[STATUS]
     assert (view.copy.value, view.value_age_us) == (earlier.value, None)
     ana.timeline.advance(HOUR_S)
     ana.merge_records(later)
+    ana.timeline.advance(120)
     assert ana.view_owner(ana).cells[STATUS].copy.value == later.value
 
 

@@ -169,7 +169,8 @@ class MessageLedger:
         end_index = bisect_right(session_messages, notice.last_number, key=get_number)
         messages = session_messages[first_index:end_index]
         if notice.number == 0 and session_messages:
-            messages += self._list_predecessors(session_messages[0], notice.last_number)
+            first, last = session_messages[0], session_messages[max(0, end_index - 1)]
+            messages += self._list_predecessors(first, last, notice.last_number)
         return [
             message
             for message in messages
@@ -204,10 +205,11 @@ class MessageLedger:
                 members = members | {node} if all(memberships) else members - {node}
         return np.array(sorted(members), np.int64)
 
-    def _list_predecessors(self, first: Message, last_number: int) -> list[Message]:
+    def _list_predecessors(self, first: Message, last: Message, last_number: int) -> list[Message]:
         """Return what a range from 0 to `last_number` covers before the session's `first` message.
 
         A sender that continued its numbers from a header knew the lower ones without holding them.
+        The range's `last` message also follows what the session had recovered from a lost disk.
         """
         earlier = [
             message
@@ -220,7 +222,7 @@ class MessageLedger:
         return [
             message
             for message in earlier
-            if (first.knows_message(message) and first.number - 1 <= last_number)
+            if (last.knows_message(message) and first.number - 1 <= last_number)
             or (is_continued and message.number <= min(first.number - 1, last_number))
         ]
 

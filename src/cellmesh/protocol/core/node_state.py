@@ -123,7 +123,11 @@ class NodeState:
 
     @property
     def next_review_us(self) -> int:
-        return min(self.presence.next_review_us, self._gaps.next_review_us)
+        return min(
+            self.presence.next_review_us,
+            self._gaps.next_review_us,
+            *self._owner.withheld_until_us.values(),
+        )
 
     def is_live(self, address: int) -> bool:
         """Return whether the owner has recent evidence, and no end in force."""
@@ -216,15 +220,24 @@ class NodeState:
             kind: view_cell(context, self.store, context.address, kind, now_us)
             for kind in self.store.list_client_kinds(context.address)
         }
-        cells = {kind: view for kind, view in views.items() if view}
+        withheld = self._owner.withheld_until_us
+        cells = {kind: view for kind, view in views.items() if view and kind not in withheld}
+        last_known = {kind: view for kind, view in views.items() if view and kind in withheld}
         name = self.directory.get_roster_name(context.address)
         return OwnerView(
-            member, OwnerState.ALIVE, 0, cells, roster_name=name, is_revoked=self.is_revoked
+            member,
+            OwnerState.ALIVE,
+            0,
+            cells,
+            last_known=last_known,
+            roster_name=name,
+            is_revoked=self.is_revoked,
         )
 
     def review_timeouts(self, now_us: int) -> None:
         """Call this at `next_review_us`."""
         self.presence.review_owners(now_us)
+        self._owner.release_cells(now_us)
         self._gaps.review_holes(self._contact_us, now_us)
         if (links := self._outbox.list_unreported_links()) and not self._may_lack_walk_in(now_us):
             self._outbox.report_unknown_recipients(links)
@@ -261,7 +274,7 @@ class NodeState:
         for row in rows:
             if row.address == self._context.address:
                 for cell in filter(None, (row.position, row.telemetry)):
-                    self._owner.merge_cell(cell)
+                    self._owner.merge_cell(cell, now_us)
                 if self.is_ended:
                     self._update_unacknowledged()
         return self.presence.merge_rows(rows, now_us)
@@ -364,7 +377,7 @@ class NodeState:
         if kind in SIGNED_KINDS:
             self._merge_signed_cell(cell, created_us, now_us, False)
         elif owner == self._context.address and kind != FORK:
-            self._owner.merge_cell(cell)
+            self._owner.merge_cell(cell, now_us)
         elif kind in CLIENT_KINDS or kind == END:
             self.presence.merge_cell(cell, created_us, now_us)
         elif is_newer_cell(cell, self.store.cells[kind][owner]):

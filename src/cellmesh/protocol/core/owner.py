@@ -32,6 +32,8 @@ OWN_KEY_PREFIX = "own/"
 UNSET_WALL_US = 0
 # A boot's time on the mesh clock can be this far before an earlier write, if all nodes were off.
 MAX_CLOCK_PAUSE_US = 120 * SECOND_US
+# An adopted version is `last_known` for this time, in which another holder may return a later one.
+ADOPTION_DELAY_US = 90 * SECOND_US
 # With older cells, a full row may not fit into a report.
 MAX_ROW_AGES_US = {POSITION: 3_600 * SECOND_US, TELEMETRY: 780 * SECOND_US}
 
@@ -54,6 +56,7 @@ class Owner:
         self._address = context.address
         self._own: dict[int, OwnCell] = {}
         self._boot_writes_us: dict[int, int] = {}  # By kind: the values that this boot wrote.
+        self.withheld_until_us: dict[int, int] = {}  # By kind: the recently adopted versions.
         self._has_contact = False
         self.is_ended = self.has_lost_disk = False
         for kind, own in context.load_records(OWN_KEY_PREFIX, OwnCell):
@@ -95,6 +98,7 @@ class Owner:
         stamp = max(stamp, min_stamp, old.stamp + 1 if old else 0)
         wall_us = UNSET_WALL_US if clock.boot_wall_us is None else clock.boot_wall_us + now_us
         self._boot_writes_us[kind] = now_us
+        self.withheld_until_us.pop(kind, None)
         own = OwnCell(stamp, value, stamp, True, None if self._has_contact else wall_us, now_us)
         return self._set_cell(kind, own, now_us, False)
 
@@ -107,7 +111,7 @@ class Owner:
         self.is_ended = True
         self.write_cell(END, self._build_end_value(), now_us, min_stamp)
 
-    def merge_cell(self, cell: Cell) -> None:
+    def merge_cell(self, cell: Cell, now_us: int) -> None:
         """Take a version of an own cell from another node. A higher one is from a lost disk."""
         kind, own = cell.kind, self._own.get(cell.kind)
         if not is_newer_cell(cell, self.get_cell(kind)):
@@ -119,7 +123,15 @@ class Owner:
             adopted = OwnCell(cell.stamp, cell.value, cell.stamp, False, None)
             self._set_cell(kind, adopted, DISTANT_PAST_US, True)
             if kind in CLIENT_KINDS:
+                if own is None or kind in self.withheld_until_us:  # Else an older one is shown.
+                    self.withheld_until_us[kind] = now_us + ADOPTION_DELAY_US
                 self._context.emit_event(CellAcknowledged(create_copy(self._context.network, cell)))
+
+    def release_cells(self, now_us: int) -> None:
+        for kind, until_us in list(self.withheld_until_us.items()):
+            if now_us >= until_us:
+                del self.withheld_until_us[kind]
+                self._context.effects.changed_owners.append(self._address)
 
     def acknowledge_cell(self, cell: Cell) -> None:
         if self.is_pending(cell.kind) and cell == self.get_cell(cell.kind):
