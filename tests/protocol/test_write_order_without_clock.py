@@ -18,7 +18,9 @@ def exchange_statuses(owner, reader):
         owner.timeline.advance(30)
         reader.receive_all(owner)
         owner.receive_all(reader)
-    return {node.view_owner(owner).cells[STATUS].copy.value for node in (owner, reader)}
+    own_view = owner.view_owner(owner)  # A wiped owner lists an adopted status as `last_known`.
+    views = ({**own_view.last_known, **own_view.cells}, reader.view_owner(owner).cells)
+    return {cells[STATUS].copy.value for cells in views}
 
 
 @pytest.mark.parametrize("has_contact", [True, False])

@@ -588,7 +588,8 @@ def test_wiped_owner_gets_its_emergency_back_although_its_filters_are_lost(start
     restart_node(mesh, "ana", "wipe")
     restart_node(mesh, "ben")
     mesh.wait_until(lambda: mesh.read_cell("ben", "ana", CellKind.EMERGENCY) == emergency, 180)
-    assert mesh.read_cell("ana", "ana", CellKind.EMERGENCY) == emergency
+    view = mesh.get_owner("ana", "ana")
+    assert {**view.last_known, **view.cells}[CellKind.EMERGENCY].copy == emergency
 
 
 def test_radio_passes_on_a_shutdown_notice_that_only_a_radio_has_relayed(start_mesh, monkeypatch):

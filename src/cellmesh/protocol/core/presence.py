@@ -67,6 +67,7 @@ class Presence:
         self.disowned_cells: list[Cell] = []  # A later row of the last frame lacked each.
         # By kind and owner: when the held version, or an earlier one, was the owner's newest.
         self._proofs_us = create_table(BASIC_KINDS, DISTANT_PAST_US)
+        self._received_us = create_table(BASIC_KINDS, 0)  # Each held version is older than that.
         self._min_proofs_us: dict[tuple[int, int], int] = {}  # By owner and kind, after a fork.
         self._text_hashes = [0] * MAX_NODE_COUNT  # Of the full row that proves the telemetry.
         self._last_rows: list[Row | None] = [None] * MAX_NODE_COUNT  # Most rows are repeats.
@@ -104,7 +105,7 @@ class Presence:
         """Take another owner's cell of a client kind, or its end; return whether it is new."""
         store, address, kind = self._store, cell.owner, cell.kind
         if is_new := self._is_replacement(cell, self._find_naming_us(cell), now_us):
-            self._set_cell(cell, written_us)
+            self._set_cell(cell, written_us, now_us)
             store.store_cell(cell)
         elif cell == store.cells[kind][address]:
             store.note_created(cell, written_us)
@@ -116,7 +117,7 @@ class Presence:
             position, telemetry = list_last_cells(cell)
             for last in filter(None, (position, telemetry)):
                 if is_newer_cell(last, store.cells[last.kind][address]):
-                    self._set_cell(last, DISTANT_PAST_US)
+                    self._set_cell(last, DISTANT_PAST_US, now_us)
                     store.store_cell(last)
             self._prove_full_row(address, position, telemetry, cell.value[-1], written_us)
         elif kind != TELEMETRY:  # Its proof is that of a full row.
@@ -155,7 +156,7 @@ class Presence:
                 if cell == held:
                     store.note_created(cell, written_us)
                 elif self._is_replacement(cell, time_us, now_us):
-                    self._set_cell(cell, written_us)
+                    self._set_cell(cell, written_us, now_us)
                     new_cells.append(cell)
                     if written_us > now_us - 2 * TICK_US:
                         self.row_written_us = now_us
@@ -287,7 +288,7 @@ class Presence:
         if not self._is_live[address]:
             self._review_owner(address, now_us)
 
-    def _set_cell(self, cell: Cell, written_us: int) -> None:
+    def _set_cell(self, cell: Cell, written_us: int, now_us: int) -> None:
         """The caller stores `cell` in the same sync, so that no shown version is lost."""
         address, kind = cell[:2]
         if kind != END:
@@ -295,6 +296,7 @@ class Presence:
                 self._revoke_absence_proof(cell)
             elif cell.value != held.value:
                 self._revoke_forked_proof(cell, written_us)
+            self._received_us[kind][address] = now_us
         self._store.set_cell(cell, written_us)
         effects = self._context.effects
         if kind != END:
@@ -322,18 +324,21 @@ class Presence:
             self._vouched_masks[address] &= ~(1 << kind)
 
     def _revoke_forked_proof(self, cell: Cell, written_us: int) -> None:
-        """Withhold `cell` if the owner had the held version as its newest after that write.
+        """Withhold `cell` if the held version may be a later write, on another disk.
 
-        The two are then from different disks, whose stamps may be on different clocks. The owner
-        chooses between them, and a later proof shows its choice.
+        The owner then had that as its newest after the write of `cell`, and their stamps may be on
+        different clocks. The owner chooses between them, and a later proof shows its choice.
         """
         address, kind = cell[:2]
         offset_us, proof_us = self._clock.offset_us, self._proofs_us[kind][address]
+        time_us = max(cell.stamp * MILLISECOND_US - offset_us, written_us) + WALL_MARGIN_US
+        if time_us >= self._received_us[kind][address]:
+            return
         if kind in ROW_KINDS:
             proof_us -= (proof_us + offset_us) % TICK_US  # As stamps of that kind are rounded.
         elif self._has_texts(address, self._text_hashes[address]):
             proof_us = max(proof_us, self._proofs_us[TELEMETRY][address])
-        if max(cell.stamp * MILLISECOND_US - offset_us, written_us) + WALL_MARGIN_US < proof_us:
+        if time_us < proof_us:
             self._min_proofs_us[address, kind] = proof_us + 1
             self._proofs_us[kind][address] = DISTANT_PAST_US
             self._vouched_masks[address] &= ~(1 << kind)
