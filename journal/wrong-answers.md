@@ -14,6 +14,7 @@ the owner's stores beside the reader's copies, or the reader's ring at each gap 
 | 701139 | Radios took a relaying radio's turn as proof that the relays had a shutdown notice. No repeater had heard it, and that radio crashed | Where repeaters are heard, a radio offers a notice until one of them has it |
 | 712821 | Under a backlog, repair was filling the ring's other holes. Those answers were too young to count as a sign of a holder | Any message that fills a hole extends the wait |
 | 704771 | The wait for a returning holder is limited to 15 minutes, and the wait for the sender itself had used them up | The limit counts from when the sender last held the message |
+| 901122 | A reader that heard nobody became a relay, and took its own request for proof that the relays lacked the message | Only a reader in contact gives up before 15 minutes |
 | Five audits | A wiped owner showed the first version of its own that a neighbour returned, and the later one came 3 to 62 s after it | It lists an adopted version as `last_known` for 90 s, or until a client writes. A restart ends that early |
 | An audit | A wiped owner got its status back, but not its emergency: a backlog starved the repair of cells. Its rows then named other texts, so restarted readers showed neither | A relay that hears such a row of a newly booted owner returns its texts |
 

@@ -115,3 +115,13 @@ def test_wait_for_a_heard_sender_does_not_use_up_the_wait_for_a_returned_holder(
     ben.merge_records(ana.get_cell(ana, LOSS))
     assert ben.wait_with_relay(ridge, 60, [ana, cho]) == []
     assert ben.deliver_records(missing) == ["a", "b"]
+
+
+def test_isolated_relay_does_not_give_up_on_its_own_request(ana, ben, timeline):
+    ben.synchronize_clocks(ana)
+    ben.merge_records(send_two_messages(ana, ben)[1])
+    for _ in range(GAP_TIMEOUT_S // 10):
+        timeline.advance(10)
+        for missing in ben.state.list_missing_messages(ana.address, False):
+            ben.state.note_lacked_elsewhere(missing, ben.now_us)  # As its own turn does.
+    assert ben.take_inbox_entries() == []

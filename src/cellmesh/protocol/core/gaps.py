@@ -222,4 +222,5 @@ class GapPolicy:
         prospect_us = min(prospect_us, extended_us + GONE_TIMEOUT_US)
         # The relays may have got it since an earlier request, and this reader missed the answer.
         is_lacked = (sender, hole.link) in self._lacked_holes
-        return now_us > max(since_us, prospect_us) + timeout_us and is_lacked
+        is_in_contact = now_us < heard_us + timeout_us  # Else that relay is this node.
+        return now_us > max(since_us, prospect_us) + timeout_us and is_lacked and is_in_contact
