@@ -10,7 +10,6 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 
 STALE_AGE_US = 7 * LIVENESS_STEP_US  # A liveness set has shown newer evidence by then.
-DENSE_STALE_AGE_US = 11 * TICK_US  # Among many repeaters, where it has few hops to go.
 MIN_GAIN_US = 2 * LIVENESS_STEP_US  # Rounding to a step takes up to half of it.
 MAX_SET_COUNT = 3  # A third of a window. A report has room for one.
 
@@ -20,7 +19,6 @@ class Voucher:
         self._context = context
         self._clock = clock
         self._heard_us = presence.heard_us
-        self.stale_age_us = STALE_AGE_US
         # The newest evidence in any turn, of the neighbours that this node has heard since.
         self._relayed_us: dict[int, int] = {}
 
@@ -70,7 +68,7 @@ class Voucher:
         addresses = [
             address
             for address, relayed_us in self._relayed_us.items()
-            if relayed_us < now_us - self.stale_age_us
+            if relayed_us < now_us - STALE_AGE_US
             and self._heard_us[address] > max(relayed_us, now_us - GONE_TIMEOUT_US) + MIN_GAIN_US
         ]
         # The jitter keeps the neighbours of several such owners from all choosing the same one.
