@@ -5,7 +5,7 @@ import os
 from collections.abc import Iterable
 from typing import TypeVar, cast
 
-from cellmesh.client.connection import Connection
+from cellmesh.client.connection import Connection, UnavailableError
 from cellmesh.client.directory import DataDirectory
 from cellmesh.client.model import MeshStatus
 from cellmesh.client.requests import (
@@ -38,6 +38,11 @@ class MeshClient:
         return self._send_request(request, RadioIdentity)
 
     def _send_request(self, request: ControlRequest, result_type: type[T]) -> T:
+        if self._directory.radio_path.exists():
+            raise UnavailableError(
+                f"{self._directory.path} holds one provisioned radio, and this command needs "
+                "the directory of `cellmesh up`; `cellmesh nodes --node NAME` shows its view"
+            )
         connection = Connection(
             self._directory.control_socket_path,
             f"the mesh in {self._directory.path}",
