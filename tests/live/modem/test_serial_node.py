@@ -105,8 +105,11 @@ def test_mesh_of_serial_nodes_only_delivers_messages_and_the_repeaters_site(tmp_
 @pytest.mark.slow
 def test_added_radio_runs_on_a_modem_and_revokes_another(tmp_path):
     with create_modem_mesh(tmp_path) as mesh:
+        with mesh.connect("ben") as ben:
+            deliver_message(ben, "ana", "a roster change needs the mesh clock")
         options = ("--data-directory", mesh.data_directory, "--node", "ben", "--wait")
-        assert run_cellmesh("roster", "add", "dee", *options)[0] == 0
+        status, output = run_cellmesh("roster", "add", "dee", "--position", 39.37, -121, *options)
+        assert status == 0, output
         mesh.arguments.append("--modem=dee")
         mesh.restart()
         with SerialRadio(mesh, "dee") as radio, radio.connect() as dee:
