@@ -40,7 +40,8 @@ def start_command(stack: ExitStack, *arguments: object) -> None:
 
 def measure_delay_ms(sender: tuple[Path, str], recipient: tuple[Path, str], text: str) -> float:
     """Return the time until `text` is in the inbox, or infinity after the timeout."""
-    with NodeClient(*sender) as source, NodeClient(*recipient) as target:
+    connect = partial(NodeClient, timeout_s=MESSAGE_TIMEOUT_S)
+    with connect(*sender) as source, connect(*recipient) as target:
         sent_at = source.send_message(recipient[1], text).sent_at
         while time.time() < sent_at + MESSAGE_TIMEOUT_S:
             for item in target.read_inbox():
