@@ -1,6 +1,8 @@
 """The options and failures that `cellmesh gateway tak` and `cellmesh gateway mqtt` share."""
 
+import asyncio
 import contextlib
+import signal
 import sqlite3
 import subprocess
 import sys
@@ -8,7 +10,7 @@ import sys
 import pytest
 from yarl import URL
 
-from cellmesh.cli.gateway import gateway_command
+from cellmesh.cli.gateway import _run_until_terminated, gateway_command
 from cellmesh.errors import InputError
 from cellmesh.gateways.bridge.bridge import open_bridge, parse_server_url
 from cellmesh.gateways.follower import locate_node
@@ -69,3 +71,15 @@ def test_missing_extra_is_named(tmp_path, kind, module):
     result = subprocess.run([*command, "--node", "base"], capture_output=True, text=True)
     assert result.returncode == 2
     assert f"install cellmesh with its extra `{kind}`" in result.stderr
+
+
+def test_sigterm_ends_a_gateway_whose_wake_up_socket_is_full():
+    async def flood_and_wait():
+        loop = asyncio.get_running_loop()
+        for _ in range(10_000):
+            loop.call_soon_threadsafe(int)
+        signal.raise_signal(signal.SIGTERM)
+        await asyncio.sleep(30)
+        raise AssertionError("SIGTERM was lost")
+
+    _run_until_terminated(flood_and_wait())

@@ -16,7 +16,7 @@ from cellmesh.cli.soak import iterate_seeds
 from cellmesh.node.protocols import get_node_factory
 from cellmesh.node.writes import StatusWrite
 from cellmesh.scenario.generator import GeneratorSettings, generate_scenario
-from cellmesh.scenario.model import Action
+from cellmesh.scenario.model import ROSTER_ACTIONS, Action
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from cellmesh.soak import search
@@ -60,6 +60,7 @@ def test_faults_apply_every_action_and_end_with_the_nodes_running(tmp_path):
     run_case(create_flood_case(*names, "shut_down_node", "pause_node"), tmp_path)
     trace = (tmp_path / "faults.log").read_text(encoding="utf-8")
     expected_steps = {*Action, "block link", "disk full", "crash at disk"} - {Action.STATUS}
+    expected_steps -= ROSTER_ACTIONS  # Flooding has no roster cells.
     assert [step for step in expected_steps if f"] {step}" not in trace] == []
     assert "] StatusWrite" in trace
     lifecycle = (EventType.BOOT, EventType.RESUME, EventType.CRASH, EventType.STOP, EventType.PAUSE)

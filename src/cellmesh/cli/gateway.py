@@ -226,9 +226,13 @@ def _run_until_terminated(coroutine: Coroutine[None, None, None]) -> None:
 
     async def run_task() -> None:
         # The default handler would raise KeyboardInterrupt inside whichever task is running.
-        task = asyncio.create_task(coroutine)
-        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
-        await task
+        # `add_signal_handler` loses a signal while other threads have filled the wake-up socket.
+        task, loop = asyncio.create_task(coroutine), asyncio.get_running_loop()
+        handler = signal.signal(signal.SIGTERM, lambda *_: loop.call_soon_threadsafe(task.cancel))
+        try:
+            await task
+        finally:
+            signal.signal(signal.SIGTERM, handler)
 
     with contextlib.suppress(KeyboardInterrupt, asyncio.CancelledError):
         asyncio.run(run_task())
