@@ -15,7 +15,7 @@ the owner's stores beside the reader's copies, or the reader's ring at each gap 
 | 712821 | Under a backlog, repair was filling the ring's other holes. Those answers were too young to count as a sign of a holder | Any message that fills a hole extends the wait |
 | 704771 | The wait for a returning holder is limited to 15 minutes, and the wait for the sender itself had used them up | The limit counts from when the sender last held the message |
 | 901122 | A reader that heard nobody became a relay, and took its own request for proof that the relays lacked the message | Only a reader in contact gives up before 15 minutes |
-| Five audits | A wiped owner showed the first version of its own that a neighbour returned, and the later one came 3 to 62 s after it | It lists an adopted version as `last_known` for 90 s, or until a client writes. A restart ends that early |
+| Five audits | A wiped owner showed the first version of its own that a neighbour returned, and the later one came 3 to 62 s after it | It lists an adopted version as `last_known` for 75 s, or until a client writes (at 90 s, the core search did not converge in its 120 s). A restart ends that early |
 | An audit | A wiped owner got its status back, but not its emergency: a backlog starved the repair of cells. Its rows then named other texts, so restarted readers showed neither | A relay that hears such a row of a newly booted owner returns its texts |
 
 On the commit that found them, with the fixes of the core alone, 706074, 740087, 304091, 710294 and 704771 give no wrong answer. 770636 fails with other collisions, as in the last table. 712821 fails 390 s later, at a heal.
@@ -45,7 +45,7 @@ In each row, the node has the same disk, clocks and frames in both runs, and the
 
 | Case | The other run | Why no delay or extra field helps |
 |---|---|---|
-| A wiped owner shows an earlier value of its own after those 90 s | The later write was never made | Its only holder can be away for any time, and the other run must converge in 120 s |
+| A wiped owner shows an earlier value of its own after those 75 s | The later write was never made | Its only holder can be away for any time, and the other run must converge in 120 s |
 | A whole directory is replaced by a copy | Every node was switched off at the copy | [No disk has a trace of the later write](bug-restored-owner-shows-old-value.md) |
 | A gap notice just after the holder starts, or after a heal | The holder never returns | It has sent nothing yet, and the other run must not block later messages for ever |
 | Two lost disks, of which one wrote on a clock that no wall clock had set | The two writes in the other order | Both orders leave equal records, and neither disk knew of the other. Only ages could tell, and a holder's restart loses them |

@@ -119,11 +119,11 @@ def test_request_of_a_session_gets_no_message_of_a_sibling_branch(ana, ben, cho)
 def test_wiped_owner_shows_no_earlier_status_before_the_later_one_returns(ana):
     earlier, later = (write_version(ana, STATUS, index) for index in range(2))
     ana.wipe().merge_records(earlier)
-    ana.timeline.advance(80)
+    ana.timeline.advance(65)
     view = ana.view_owner(ana)
     assert (STATUS in view.cells, view.last_known[STATUS].copy.value) == (False, earlier.value)
     ana.merge_records(later)
-    ana.timeline.advance(80)
+    ana.timeline.advance(65)
     assert STATUS not in ana.view_owner(ana).cells
     ana.timeline.advance(10)
     assert ana.view_owner(ana).cells[STATUS].copy.value == later.value

@@ -150,16 +150,17 @@ class StubNode:
         with self._lock:
             for connection, topics in self._topics_by_subscriber.items():
                 if topic in topics:
-                    self._send_line(connection, change)
+                    self._send_lines(connection, change)
 
     def _append_inbox_item(self, item):
         with self._lock:
             self.inbox.append(item)
             self.publish_change("inbox", item)
 
-    def _send_line(self, connection, value):
+    def _send_lines(self, connection, *values):
+        """About 280 separate writes fill the socket, and would block with the lock held."""
         with contextlib.suppress(OSError):
-            connection.sendall(msgspec.json.encode(value) + b"\n")
+            connection.sendall(msgspec.json.Encoder().encode_lines(values))
 
     def _serve_connection(self, connection):
         self._connections.append(connection)
@@ -171,11 +172,10 @@ class StubNode:
                         response = {"result": self._get_result(request)}
                     except InputError:
                         response = {"error": requests.Error("refused", f"no record: {request}")}
-                    self._send_line(connection, response)
+                    self._send_lines(connection, response)
                     if isinstance(request, requests.Subscribe) and "error" not in response:
                         self._topics_by_subscriber[connection] = request.topics
-                        for item in self.inbox[request.after_cursor :]:
-                            self._send_line(connection, item)
+                        self._send_lines(connection, *self.inbox[request.after_cursor :])
 
     def _get_result(self, request):
         match request:

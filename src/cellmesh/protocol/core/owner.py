@@ -33,7 +33,7 @@ UNSET_WALL_US = 0
 # A boot's time on the mesh clock can be this far before an earlier write, if all nodes were off.
 MAX_CLOCK_PAUSE_US = 120 * SECOND_US
 # An adopted version is `last_known` for this time, in which another holder may return a later one.
-ADOPTION_DELAY_US = 90 * SECOND_US
+ADOPTION_DELAY_US = 75 * SECOND_US
 # With older cells, a full row may not fit into a report.
 MAX_ROW_AGES_US = {POSITION: 3_600 * SECOND_US, TELEMETRY: 780 * SECOND_US}
 
