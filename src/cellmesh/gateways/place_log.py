@@ -142,8 +142,7 @@ def _merge_cell(
         return logged
     is_readable = name in view.places
     is_lower = logged and get_version_order(cell.version) < get_version_order(logged.version)
-    # A node vouches for its own cells even if its disk is an old one.
-    if logged and is_lower and not (convert_age and is_readable and cell.age_s is not None):
+    if logged and is_lower and not (convert_age and is_readable):
         return logged
     if cell.value is None:
         return _LoggedCell(cell.version, None)
