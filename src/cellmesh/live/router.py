@@ -17,6 +17,7 @@ from cellmesh.live.messages import (
     FrameEnded,
     Message,
     NodeFailed,
+    NodeStalled,
     NodeStateChanged,
     RunAction,
     ScriptedWrite,
@@ -29,7 +30,6 @@ from cellmesh.live.messages import (
     WriteId,
 )
 from cellmesh.live.node_targets import NodeTargets
-from cellmesh.live.overload import OverloadMonitor
 from cellmesh.scenario.model import Action
 
 
@@ -49,12 +49,12 @@ class Router:
         self.pids: list[int | None] = [None] * node_count
         self.conditions = SetConditions([MAIN_GROUP] * node_count, loss_probability, 0)
         self.transmission_counts = TransmissionCounts()
+        self.stalled_nodes: set[int] = set()  # Since `OverloadMonitor` last took them.
         self.targets = NodeTargets()
         self.handle_node_start: Callable[[int], None] = lambda node: None
         self.handle_attachment: Callable[[Sequence[int]], None] = lambda nodes: None
         self.handle_write_confirmation: Callable[[WriteId], None] = lambda write_id: None
         self._clock = clock
-        self._overload_monitor = OverloadMonitor(clock.speed)
         self._unsent_starts: set[int] = set()  # Nodes that were started without a session.
         self._channel_link: Link | None = None
         self._command_ids = itertools.count()
@@ -130,7 +130,6 @@ class Router:
             case CarrierSensed():
                 self.send_to_node(message)
             case ChannelReport(counts):
-                self._overload_monitor.note_report(self.transmission_counts, counts)
                 self.transmission_counts = counts
 
     def handle_agent_message(self, session: AgentSession, message: Message) -> None:
@@ -145,6 +144,8 @@ class Router:
                     self.handle_node_start(node)
             case NodeFailed(node) if node not in self._unsent_starts:
                 self.targets.record_failure(node)
+            case NodeStalled(node):
+                self.stalled_nodes.add(node)
             case ScriptedWriteHandled(write_id) if write_id:
                 self.handle_write_confirmation(write_id)
             case ActionCompleted(command_id, errors):
