@@ -120,9 +120,11 @@ class RecordIndex:
         for topic in list_topics(old) if old else ():
             entries = self._entries[topic]
             del entries[bisect.bisect_left(entries, _create_entry(old)[:2])]
-        for topic in list_topics(new) if new else ():
-            entries, entry = self._entries[topic], _create_entry(new)
-            entries.insert(bisect.bisect_left(entries, entry[:2]), entry)
+        if new and (topics := list_topics(new)):
+            entry = _create_entry(new)
+            for topic in topics:
+                entries = self._entries[topic]
+                entries.insert(bisect.bisect_left(entries, entry[:2]), entry)
 
     def count_records(self, topic: int) -> int:
         return len(self._entries.get(topic, ()))
