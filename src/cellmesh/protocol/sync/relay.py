@@ -56,7 +56,6 @@ MIN_RECORD_SIZE_BITS = 24  # A header that follows another of its session.
 READER_TIMEOUT_CYCLES = 8  # A reader whose reports arrive half the time is then rarely forgotten.
 # Exposure limits. They are tuned, not derived: journal/exposure.md has the measurements.
 MESSAGE_EXPOSURE = 3.0
-PARALLEL_EXPOSURE = 2.4  # Among many relays, where a reader that misses it asks its peers.
 TRANSIT_EXPOSURE = 1.7  # Of a message of which this relay hears no reader, or one that was delayed.
 RECEIPT_EXPOSURE = 1.5
 OLD_EXPOSURE = 1.0  # An old record came by repair, so most neighbours have it.
@@ -361,9 +360,9 @@ class Relay:
         is_transit = heard_us < now_us - self._get_reader_timeout_us()
         if is_direct(record.recipient) and self._state.store.has_receipt(record):
             return OLD_EXPOSURE
-        if not self.queue.has_parallel_paths():
-            return MESSAGE_EXPOSURE
-        return TRANSIT_EXPOSURE if is_transit else PARALLEL_EXPOSURE
+        return (
+            TRANSIT_EXPOSURE if is_transit and self.queue.has_parallel_paths() else MESSAGE_EXPOSURE
+        )
 
     def _repeat_ends(self, now_us: int) -> None:
         store = self._state.store
