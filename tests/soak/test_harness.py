@@ -5,6 +5,7 @@ import json
 import random
 import shlex
 import string
+from dataclasses import replace
 
 import pytest
 from click.testing import CliRunner
@@ -15,8 +16,9 @@ from cellmesh.cli.main import main
 from cellmesh.cli.soak import iterate_seeds
 from cellmesh.node.protocols import get_node_factory
 from cellmesh.node.writes import StatusWrite
+from cellmesh.protocol.core.roster import Roster
 from cellmesh.scenario.generator import GeneratorSettings, generate_scenario
-from cellmesh.scenario.model import Action
+from cellmesh.scenario.model import ROSTER_ACTIONS, Action
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from cellmesh.soak import search
@@ -60,11 +62,29 @@ def test_faults_apply_every_action_and_end_with_the_nodes_running(tmp_path):
     run_case(create_flood_case(*names, "shut_down_node", "pause_node"), tmp_path)
     trace = (tmp_path / "faults.log").read_text(encoding="utf-8")
     expected_steps = {*Action, "block link", "disk full", "crash at disk"} - {Action.STATUS}
+    expected_steps -= ROSTER_ACTIONS  # See the next test.
     assert [step for step in expected_steps if f"] {step}" not in trace] == []
     assert "] StatusWrite" in trace
     lifecycle = (EventType.BOOT, EventType.RESUME, EventType.CRASH, EventType.STOP, EventType.PAUSE)
     last_types = {event.node: event.type for event in History(tmp_path).iterate_events(*lifecycle)}
     assert set(last_types.values()) <= {EventType.BOOT, EventType.RESUME}
+
+
+def test_roster_script_applies_every_change_and_finds_one_that_does_not_spread(
+    tmp_path, monkeypatch
+):
+    case = replace(create_flood_case(*["change_roster"] * 3), protocol="cells")
+    merge_cell = Roster.merge_cell
+    monkeypatch.setattr(
+        Roster,
+        "merge_cell",
+        lambda roster, cell, created_us, is_written_here: (
+            is_written_here and merge_cell(roster, cell, created_us, True)
+        ),
+    )
+    assert "roster_not_converged" in find_kinds(case, tmp_path)
+    trace = (tmp_path / "faults.log").read_text(encoding="utf-8")
+    assert all(f"] {action}" in trace for action in ROSTER_ACTIONS)
 
 
 def test_accepted_corrupt_frames_are_found(tmp_path):

@@ -85,7 +85,7 @@ def run_change(
 
 @click.group("roster")
 def roster_command() -> None:
-    """Show the roster of a live mesh, or add, rename, reassign or revoke a radio.
+    """Show or change the roster of a live mesh.
 
     The node of --node signs a change with the data directory's key, and passes it on.
     """
