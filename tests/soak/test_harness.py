@@ -73,7 +73,7 @@ def test_faults_apply_every_action_and_end_with_the_nodes_running(tmp_path):
 def test_roster_script_applies_every_change_and_finds_one_that_does_not_spread(
     tmp_path, monkeypatch
 ):
-    case = replace(create_flood_case(*["change_roster"] * 3), protocol="cells")
+    case = replace(create_flood_case(*["change_roster"] * 6), protocol="cells")
     merge_cell = Roster.merge_cell
     monkeypatch.setattr(
         Roster,
