@@ -12,7 +12,7 @@ from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import REVOCATION, Cell
 from cellmesh.protocol.effects import Purpose
-from cellmesh.protocol.sync.fragments import Fragmenter
+from cellmesh.protocol.sync.fragments import Fragmenter, get_short_fingerprint
 from cellmesh.protocol.sync.frame_keys import open_with_keys
 from cellmesh.protocol.sync.framing import PAST_SLOT_COUNT, Framer, OutgoingFrame
 from cellmesh.protocol.sync.key_requests import KeyRequester
@@ -100,10 +100,13 @@ class KeyAnnouncer:
     def _receive_announcement(self, header: Header, body: bytes, now_us: int) -> None:
         origin = self._framer.create_origin(header.sender, header.session_id, header.slot)
         self.requester.postpone_request(now_us)
-        if not origin.is_turn:
-            self._end_window_answer(now_us)
+        own = self._framer.keys.find_current_revocation(now_us + self._state.clock.offset_us)
         for item in decode_items(self._context.network, origin, body):
             if isinstance(item, Update) and isinstance(item.content, Fragment):
+                # The sender of another revocation may itself be the node that lacks this one.
+                is_same = own and get_short_fingerprint(own.cell) == item.content.fingerprint
+                if is_same and not origin.is_turn:
+                    self._end_window_answer(now_us)
                 self._merge_fragment(item.content, now_us)
 
     def _note_other_key(self, now_us: int) -> None:
