@@ -79,8 +79,22 @@ The transport changed between the two `millbrook` columns too. No run had a wron
 The checker takes a radio's channels from its own history, and requires each to be one that the administrator signed. A revoked
 node counts as connected to none. A delivery that is outstanding when its reader leaves the channel, or its sender is revoked, is not required.
 
+## Under faults
+
+| Test | Result |
+|---|---|
+| `cellmesh soak --roster`, 300 tiny seeds | No wrong answer. 13 did not converge in time. |
+| `cellmesh soak --roster --fire-day --seed 1001`, 200 tiny and small seeds | No wrong answer. 18 did not converge in time, against 20 without `--roster`. |
+| `python -m audit.roster crew` | No wrong answer, and nothing missing 182 s after the last fault |
+| `python -m audit.roster millbrook --speed 1.5` | No wrong answer. All 639 nodes had every change, but a wiped radio still lacked 2 direct messages after 1,254 s. In virtual time, 1 of 12 wiped radios did so without a roster change. |
+| The same with `--seed 2`, on a later transport | No wrong answer, and nothing missing after 287 s |
+
+Seed 1023 of the second search found a stall. Two groups had different keys, and each group's announcement suppressed the
+other's, although only one had the newer key. Now only the same revocation suppresses one.
+
 ## Open
 
+- Groups with different keys cannot agree on turns, so their announcements can collide for minutes. Seed 1023 still converges 278 s into its final quiet.
 - Two nodes that revoke the same radio without knowing of each other replace its cell. Until the later one's time, the earlier key is in force again.
 - A radio without the revocation believes a thief, and may later carry forged records into the mesh. Only a signature on each record would stop that.
 - A revoked radio keeps its address and its slot.
