@@ -268,3 +268,23 @@ def test_status_without_a_wall_clock_is_dated_by_the_first_heard_clock(ana, ben)
     ben.receive_all(ana)
     ben.receive_all(ana.restart(snapshot))
     assert ben.get_cell(ana, STATUS).value == "status 1"
+
+
+def test_fork_on_an_undated_clock_is_not_covered_by_an_earlier_notice(ana, ben):
+    ben.merge_records(ana.send_message("#all", "first"))
+    assert ben.deliver_records(ana.wipe().send_message("#all", "second"))[1] == "reset"
+    ana.wall_clock_error_s = None
+    assert ben.deliver_records(ana.wipe().send_message("#all", "third"))[0] == "reset"
+
+
+def test_lost_message_after_a_gap_is_marked_if_a_later_one_has_passed(ana, ben, ridge):
+    """The wiped sender continues the chain from a lower number, so only the stamps differ."""
+    first = ana.send_message("#all", "first")
+    ana.restart()
+    *_, lost = (ana.send_message("#all", text) for text in ("a", "b", "lost"))
+    ana.wipe().merge_records(first)
+    ben.merge_records(first, lost)
+    ana.timeline.advance(10)
+    later = ana.send_message("#all", "later")
+    assert ben.deliver_records(later, age_s=1)[-1] == "later"
+    assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S)[-1] == "lost (order unknown)"

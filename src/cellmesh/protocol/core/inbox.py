@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.core.clock import MAX_UNDATED_US, MILLISECOND_US
 from cellmesh.protocol.core.directory import BodyCodec, Directory
 from cellmesh.protocol.core.grid import get_coordinates
 from cellmesh.protocol.core.recipients import is_direct
@@ -197,7 +198,9 @@ class Inbox:
         )
         is_return = passed_number is not None and cursor.tip and cursor.tip[0] != session_id
         is_unrelated = passed_number is None and self._is_on_other_branch(cursor, message, number)
-        if is_return or is_unrelated or hole.is_recovered:
+        # A sender that continues from a recovered message may have lost higher numbers.
+        is_earlier = passed_number is None and 0 <= message.stamp < cursor.tip_stamp
+        if is_return or is_unrelated or hole.is_recovered or (is_earlier and cursor.reset_sessions):
             self._cross_fork(cursor, message)
         is_exact = passed_number is not None or hole.link == message.link
         self._flush_resets(sender, cursor)
@@ -331,10 +334,17 @@ class Inbox:
         if message.stamp < 0 and (cursor.tip is None or message.chain_id == cursor.chain_id):
             return  # Of a converted message, only the chain id proves a lost disk.
         fork, session_id = self._store.cells[FORK][message.owner], message.session_id
-        is_noticed = session_id in cursor.passed_numbers or (
-            fork is not None
-            and fork.stamp >= message.stamp
-            and (cursor.is_forked or cursor.reset_sessions[-1:] == [fork.value])
+        is_noticed = (
+            session_id in cursor.passed_numbers
+            or (
+                fork is not None
+                and fork.stamp >= message.stamp
+                and not 0
+                <= message.stamp
+                < MAX_UNDATED_US // MILLISECOND_US
+                <= fork.stamp  # No order.
+                and (cursor.is_forked or cursor.reset_sessions[-1:] == [fork.value])
+            )
         )
         cursor.is_forked = True
         if not (is_noticed and cursor.reset_sessions) and session_id not in cursor.reset_sessions:
