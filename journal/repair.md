@@ -82,7 +82,7 @@ In 32 random runs with 290 messages and a few lost disks, 10 still had repair tr
 
 ## Open
 
-A message that only a radio holds, and that no later one links to, is found only by a relay's random sweep. That took over 700 s in one soak seed.
+A message that only a radio holds, and that no later one links to, is found only by a relay's random sweep. That took over 700 s in one soak seed, before the sweep's [bias](wrong-answers.md#fixed) was removed.
 
 All 32 runs above were quiet after the fixes. With later transports, two or three failed at a time:
 

@@ -15,6 +15,8 @@ the owner's stores beside the reader's copies, or the reader's ring at each gap 
 | 712821 | Under a backlog, repair was filling the ring's other holes. Those answers were too young to count as a sign of a holder | Any message that fills a hole extends the wait |
 | 704771 | The wait for a returning holder is limited to 15 minutes, and the wait for the sender itself had used them up | The limit counts from when the sender last held the message |
 | 901122 | A reader that heard nobody became a relay, and took its own request for proof that the relays lacked the message | Only a reader in contact gives up before 15 minutes |
+| 5000700 | A wiped sender continued from a recovered message. A lost one with a higher number then seemed to follow, and came unmarked after a gap | After a reset, a message that is stamped below the last one reveals a fork |
+| 5000537 | A fork on an undated clock had a lower stamp than the last notice, and so seemed to be covered by it | Such stamps have no order, so it gets a notice |
 | Five audits | A wiped owner showed the first version of its own that a neighbour returned, and the later one came 3 to 62 s after it | It lists an adopted version as `last_known` for 75 s, or until a client writes (at 90 s, the core search did not converge in its 120 s). A restart ends that early |
 | An audit | A wiped owner got its status back, but not its emergency: a backlog starved the repair of cells. Its rows then named other texts, so restarted readers showed neither | A relay that hears such a row of a newly booted owner returns its texts |
 
@@ -39,6 +41,9 @@ during a sync, so it accepted the frame afterwards, and withdrew the report. The
 **A mistyped recipient** stayed `pending` in silence. The sender now sets `is_recipient_unknown` once a new send to that name would be refused, and `send --wait` ends.
 We did not expire the message: a real walk-in that appears later still gets it, and `is_expired` promises that the ring has moved on.
 
+**Two stalls of repair** showed in `test_retention.py`. A relay's sweep rounded its random bound so coarsely that none of 400 covered the oldest of 128 records, so a radio's old message
+was found after 15 minutes; the bound now has little slack. And a reader asked for one hole of a chain at a time, at 15 s each; it now names them all.
+
 ## Undecidable
 
 In each row, the node has the same disk, clocks and frames in both runs, and the promises need different answers. Each test asserts what cellmesh does.
@@ -51,7 +56,8 @@ In each row, the node has the same disk, clocks and frames in both runs, and the
 | Two lost disks, of which one wrote on a clock that no wall clock had set | The two writes in the other order | Both orders leave equal records, and neither disk knew of the other. Only ages could tell, and a holder's restart loses them |
 | A replay at a node whose clock is behind shows an old value, or too low an age (700325) | The node was wiped at the time of the recording | [Only an answer from each owner to each reader would](bug-replay-shows-old-value.md) |
 
-The checker cannot know what a node could see, so it still counts the last three in a run. We added no exemption, and the search therefore finds a few in 10,000 seeds.
+The checker cannot know what a node could see, so it still counts the last three in a run. We added no exemption, so the search still fails on them. `hide_message` makes a gap notice at a heal
+far more frequent: 3 of about 1,800 seeds, 0.1 to 2.6 s after the heal (930060 with `--fire-day`, 5000919, 5001211).
 
 ## Not fixed
 
@@ -62,6 +68,8 @@ These need a lost disk, and a wall clock that is unset or has stepped. With toda
 | 715443, 770636, 1136 with `--fire-day` | A backup from between a clockless write and the first frame is restored, and that write wins | A wipe, a write and a restart before the first frame | Each version names the undated writes that precede it |
 | 609777, 800312 | The wall clock steps between such a write and the next boot, and the write loses | An old backup of a radio whose clock is steadily wrong | Each version has its wall time |
 | 712270 | A jump of the mesh clock raised a lost write above a later one, and the owner restarted | The lost write was the later one | Each version names its disk |
+
+In 5000564, a reader's reset notice named the lost session and not the later one, which the checker does not accept. The overtaken message was marked.
 
 We designed, and did not build, one cell that lists the boots whose writes have been dated. The owner would have to withhold its write until it knows that it has the newest such list,
 which it never does, and every boot without a wall clock would send one. A list in each version is the ancestor list that the [core](core.md) removed, and rows have no room for it.

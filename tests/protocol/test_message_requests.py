@@ -87,3 +87,10 @@ def test_holder_that_compares_no_summary_supplies_the_message(start_mesh, monkey
         monkeypatch.setattr(mesh.get_node("cho")._gossip._repair, name, lambda *_: None)
     mesh.wait_until(lambda: len(mesh.read_inbox("ben")) >= 2, 600)
     assert describe_events(each.event for each in mesh.read_inbox("ben")) == ["first", "second"]
+
+
+def test_one_request_names_every_hole_of_a_chain(ana, ben):
+    others = [ana.send_message("cho", "ok") for _ in range(9)]
+    ben.merge_records(*others[::2], ana.restart().send_message("#all", "blocked"))
+    (request,) = ben.state.list_missing_messages(ana.address, False)
+    assert request.numbers == (2, 4, 6, 8)

@@ -7,7 +7,8 @@ import pytest
 from cellmesh.node.writes import PositionWrite, StatusWrite
 from cellmesh.protocol.core.records import STATUS
 from cellmesh.protocol.sync import index, repair, summaries
-from cellmesh.protocol.values import CellKind
+from cellmesh.protocol.sync.repair import Repair
+from cellmesh.protocol.values import RING_SIZE, CellKind
 from cellmesh.scenario import limits
 from tests.support.detached_node import get_clock_offset_us
 from tests.support.inbox import read_texts
@@ -94,3 +95,18 @@ def test_false_matches_do_not_keep_a_record_on_the_only_radio_that_holds_it(
         return cell and cell.copy == status and (not reader or read_texts(mesh, reader))
 
     mesh.wait_until(lambda: all(map(has_converged, others)), 900, 5)
+
+
+def test_sweeps_cover_the_oldest_keys_as_often_as_any_other(ana, ridge):
+    """A radio's message below all of a relay's is found only by a sweep of that range."""
+    for _ in range(RING_SIZE):
+        ana.timeline.advance(4)
+        ridge.merge_records(ana.send_acknowledged_message("#all", "ok"))
+    ridge.timeline.advance(600)
+    repair = Repair(ridge.context, ridge.grid, ridge.state, None, None)
+    for old, new in ridge.state.take_changes():
+        repair.index.note_change(old, new)
+    bodies = [ridge.create_body(now_us=ridge.now_us) for _ in range(400)]
+    for body in bodies:
+        repair.add_sweep(body, 0)
+    assert sum(body.items[0].start == 0 for body in bodies) >= 20  # 37 are expected.

@@ -130,8 +130,12 @@ class GapPolicy:
                         )
                     )
                 )
-                start = max(inbox.find_hole_start(hole), min_number, *starts)
-                links.update((session_id, lower) for lower in range(start, number))
+                min_number = max(min_number, inbox.find_hole_start(hole))
+                start = max([min_number, *starts])
+                if not inbox.is_addressed(hole.message):  # It skips none, so the chain needs all.
+                    lowest = min((n for s, n in ring if s == session_id), default=start)
+                    start = min(start, max(min_number, lowest))
+                links.update({(session_id, lower) for lower in range(start, number)} - ring.keys())
         held_numbers = {link[1] for link in ring.keys() - links}
         is_ambiguous = any(link[1] in held_numbers for link in links)
         groups: dict[int | None, set[int]] = {}
