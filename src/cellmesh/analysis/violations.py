@@ -45,6 +45,9 @@ The kinds of safety violation:
   from number 0 stands for every earlier message that the sender's disk knew at that session's
   start, or whose numbers that session continues.
 - `avoidable_gap_notice`: The missed message was within the ring and held by a connected node.
+- `unsigned_roster_change`: A node has a change that the administrator did not make.
+- `revoked_radio_accepted`: A node accepted a frame, message or cell of a radio after it had the
+  revocation.
 - `purpose_sizes_mismatch`: A frame's bytes by purpose do not sum to its length.
 """
 

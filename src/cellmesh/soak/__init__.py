@@ -33,6 +33,7 @@ The faults:
   restart.
 - `wrap_counter`: While a reader is away, or the owner is cut off, the owner's messages, cell
   writes or boots advance by about a power of two, up to 256.
+- `hide_message`: A message stays with one absent holder, and its sender is wiped.
 - `leave_for_long`: A node is away for most of the run, so that time-based counters wrap.
 - `write_cell_burst`: Status and name writes as little as 11 ms apart, from empty to the size
   limit.

@@ -5,7 +5,9 @@ Terms:
 - Running: From a boot to the next crash or shutdown request. A pause does not restart it.
 - Connected: A path of running, unpaused nodes in one partition joins the pair. Each link has mean
   power 3 dB above sensitivity in both directions and is not blocked. Links are evaluated every
-  second; faults apply at their exact time.
+  second; faults apply at their exact time. A revoked node is connected to none.
+- Recipients: The nodes on a message's channel at the send, less those that leave it, or whose
+  sender is revoked, before a delivery.
 - Outage: A time in which `loss_probability` is 1. It breaks no connection. Its own duration is
   left out of the connected time behind a false gone report, a stuck copy and a loss without a gap
   notice, of a shutdown's 120 s, and of `convergence_s`. During it, nodes are cut off and no gap
@@ -94,6 +96,7 @@ Keys of summary.json:
   when its node is down or paused.
 - `scenario`, `protocol`, `seed`, `promises_enforced`, `node_count`, `node_process_count`,
   `history_sha256`, `simulated_time_s`, `format_version`: What was run. `format_version` is 2.
+- `refused_roster_change_count`: Roster changes that were refused, or whose node was down.
 - `wall_time_s`: The whole `cellmesh run`, checking included. `cellmesh check` keeps the value.
 
 Convergence:
