@@ -2,6 +2,7 @@
 
 import json
 import math
+import shutil
 
 import pytest
 
@@ -111,3 +112,17 @@ def test_place_outlasts_a_restore_and_the_shutdown_of_its_radio(mesh, tmp_path):
     assert list_places(mesh, "ana", "cho")["Snag"].is_last_known
     mesh.run_drill("start", "cho")
     wait_until(lambda: not list_places(mesh, "ana", "cho")["Snag"].is_last_known)
+
+
+def test_wiped_radio_deletes_a_place_that_it_has_just_recovered(tmp_path):
+    """Such a place is at first only last known, at its owner too."""
+    with LiveMesh(tmp_path, speed=5) as mesh:
+        with mesh.connect("ana") as ana:
+            assert ana.wait_for_cell(ana.set_place("DP", POINT), TIMEOUT_S).state == "acknowledged"
+        mesh.run_drill("kill", "ana")
+        shutil.rmtree(mesh.data_directory / "nodes" / "1")
+        mesh.run_drill("start", "ana")
+        assert wait_until(lambda: list_places(mesh, "ana", "ana"))["DP"].is_last_known
+        with mesh.connect("ana") as ana:
+            assert ana.delete_place("DP").value is None
+        wait_until(lambda: not list_places(mesh, "ben", "ana"))

@@ -5,7 +5,7 @@ import zlib
 from collections.abc import Sequence
 
 from cellmesh.client.model import PLACE_CELL_NAMES, NodeView, PlaceCells, PublishedPlace
-from cellmesh.client.places import list_places, sort_cell_names
+from cellmesh.client.places import get_place_cells, list_places, sort_cell_names
 from cellmesh.client.requests import DeletePlace, SetPlace
 from cellmesh.errors import InputError
 from cellmesh.node.writes import PlaceWrite
@@ -20,7 +20,9 @@ class PlaceEditor:
         self._address = address
         self._places = list_places(views)
         self._own_places = [each for each in self._places if each.owner_address == address]
-        self._cells: PlaceCells = next((v.places for v in views if v.address == address), {})
+        self._cells: PlaceCells = next(
+            (get_place_cells(view) for view in views if view.address == address), {}
+        )
 
     def plan_change(self, request: SetPlace) -> PlaceWrite:
         try:
