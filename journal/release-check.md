@@ -1,7 +1,7 @@
 # The release check
 
 A reader who wrote none of the product's code listed its promises, and checked each against a record of live meshes under faults.
-All live runs shared a 32-core machine with a load of 25 to 50, so each states its share of late frames.
+All live runs shared a 32-core machine with a load of 25 to 100, so each states its share of late frames.
 
 ## The promises
 
@@ -28,6 +28,7 @@ All live runs shared a 32-core machine with a load of 25 to 50, so each states i
 | Urgent messages are bounded, across restarts too | Fire day | New: `urgent_bound_exceeded`, `send_refused_early`. The bound on repeats of one text is not audited. |
 | A confirmation is never false, is durable, and arrives | Fire day | New: `confirmation_without_delivery`, `confirmation_count_wrong`, `confirmation_lost`, `not_confirmed` |
 | Emergencies and places are cells that only their owner clears | Fire day, places | New load for all checks of cells; one place for each radio |
+| A roster change reaches every node, never goes back, and excludes a revoked radio | Roster | `python -m audit.roster`, which has no background load and was written with the feature |
 | The mesh survives its channel process and its launcher | Live mesh | All checks, across a kill of each in a burst; `unexpected_exit` |
 | A machine that is too slow says so | Live mesh | `tests/live/test_overload.py` |
 | Earlier releases' data and documented programs keep working | Changelog | `tests/compatibility` |
@@ -53,9 +54,15 @@ Each finding has a test in `tests/audit` with a doctored record.
 | `8eba59e`, `crew` 1, speed 10 | 31% | 406, 183 of 1,662 | A wiped owner's earlier telemetry; an acknowledged emergency not returned | 104 of 1,024 |
 | `3daeba0`, `crew` 2, speed 8 | 11% | 115, 45 of 1,598 | Two wiped owners' earlier values | 44 of 1,024 |
 | `8eba59e`, `district` 1, speed 4 | 16% | 653, 10 of 7,337 | A wiped owner's earlier status; an acknowledged status and emergency not returned | 937 of 5,120 |
+| `35a6198`, `district` 2, speed 5 | 15% | 141, 0 of 7,790 | A wiped owner's earlier status | 123 of 5,120 |
+| `e2667b2`, `millbrook` 3, speed 2 | 30% | 20,232, 11,720 of 68,052 | 7,197 false gone reports; 14 late shutdown notices; two acknowledged cells not returned | 20,059 of 20,480 |
 
 Most missing deliveries had one cause. A radio's backlog of 128 short messages was acknowledged at one in 10 to 20 s, and readers held its later
 channel messages behind it. The emergency of the first run was not lost: all 31 other nodes had it as last known, and it returned after another restart.
+
+**A wiped owner's earlier value** appeared in the first five runs, and was about to be listed as undecidable. The records showed that in four of six events
+the later value arrived 3, 31, 59 and 62 s after the earlier one. An owner now lists an adopted cell as last known for 75 s. In the other two, the later write
+had never left the lost disk. That case is undecidable, and the audit still reports it. Reviewing the fix found that deleting such a place crashed the node.
 
 ## Review of the changed tests and checkers
 
@@ -72,4 +79,18 @@ From `61e9d11` to `8eba59e`, these became weaker:
 | `test_full_row_of_a_stationary_radio_keeps_its_size` | Its baseline grew from the first 60 ticks to the first 120. It still shows that the size is bounded. |
 | `test_replayed_value_yields_to_the_current_one_and_repeats_no_message` | The message may now take the 120 s too. It is stricter on duplicates. |
 
-The other changes are new tests, stricter ones, or follow a changed interface.
+From `8eba59e` to the release:
+
+| Change | Verdict |
+|---|---|
+| Four expected failures became passing tests of undecidable cases: a copied directory, a replay, a gap notice at a holder's start, two undated disks | Each has a second run with equal inputs, so the label holds. The behaviour has not improved, and a user still gets the old value. |
+| Checker: a frame that arrives during a gone report's sync is accepted after it | Narrow: 10 ms, and the report must be withdrawn within 50 ms. It has tests on both sides of each limit. |
+| Checker: a gap from 0 covers what the range's last message knew, not its first | Wider, but a covered message whose holder is in reach is still an `avoidable_gap_notice`. The inbox entry does say that earlier sessions may be affected. |
+| Checker: a revoked sender's outstanding deliveries, and those to a reader that left the channel, are not due | Needed. The second also excuses a reader that left and rejoined, so only the roster audit checks that a joining reader gets earlier messages. |
+| `test_long_messages_cross_eight_limited_repeaters` | Seeds 2 and 3 now pass, but the expected failure moved to seed 1, which had passed. A false gone report now always fails it. |
+| `test_sets_renew_a_weak_reader_while_another_partition_ages` | It lost the assertion that no owner's risk calls for a set, so it no longer shows that the weak reader's rule is what sends them. |
+| Two tests of wiped owners accept `last_known` at the owner | They follow the fix above. Other readers must still show the value. |
+| The planted defect "keep an end in force" is marked as only delaying | Weaker: the fault search no longer has to find a wrong answer for it. |
+| The mistyped recipient's test expects a flag instead of an end of `pending` | As strict, for another design. |
+
+The other changes are new tests, stricter ones, or follow a changed interface. The three expected failures that were not strict are gone.
