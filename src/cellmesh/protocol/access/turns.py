@@ -71,6 +71,10 @@ class TurnScheduler:
     def start_relaying(self) -> None:
         self._lap_count, self._slots, self.needs_beacon = 0, [], True
 
+    def is_settling(self) -> bool:
+        """Many new relays that each take several colours collide, and so never meet."""
+        return self._lap_count <= SITE_SETTLE_LAPS and self._grid.colour_count > MIN_COLOUR_COUNT
+
     def list_free_colours(self, now_us: int) -> list[int]:
         return [colour for colour, cost in enumerate(self._compute_costs(now_us)) if not cost]
 
@@ -192,12 +196,12 @@ class TurnScheduler:
         else:
             self._move_claim(costs, open_colours, slot, now_us)
             probe_probability = PROBE_LAPS / (self._lap_count + 2 * PROBE_LAPS)
-        if has_site_colour and not is_dense and len(repeaters) > len(costs):
+        if self.is_settling():
+            colours = {self._colour}
+        elif has_site_colour and not is_dense and len(repeaters) > len(costs):
             colours = self._list_reusable_colours(
                 self._colour, costs, MIN_SITE_PERIOD, MAX_REUSE_COST
             )
-        elif self._lap_count <= SITE_SETTLE_LAPS and len(costs) > MIN_COLOUR_COUNT:
-            colours = {self._colour}  # Many that reuse colours collide, and so never meet.
         else:
             min_period = MIN_REPEATER_PERIOD if self._context.is_repeater else MIN_RADIO_PERIOD
             colours = self._list_reusable_colours(
