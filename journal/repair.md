@@ -90,4 +90,5 @@ All 32 runs above were quiet after the fixes. With later transports, two or thre
   Each offer is answered with all 128 headers, once in a catch-up time, and 5% of them are lost. It ends, but can take several rounds.
 - A reader gave a gap notice for a message that the sender held (seed 7). The seed passes since [the wait follows repair](wrong-answers.md#fixed).
 
-Seeds 0 to 39 then passed, so none is marked. Other collisions can bring the first back.
+Seeds 0 to 39 then passed. With the next transport, seeds 5 and 29 failed, and the sweep's bias was the cause of 5. Since that fix, seed 30 fails alone: a relay's last request for a
+destroyed message comes 17 minutes after the last fault. Limiting the interval to 32 laps instead of 64 did not remove that request; 16 should, and was not tried.

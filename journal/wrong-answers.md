@@ -71,6 +71,8 @@ These need a lost disk, and a wall clock that is unset or has stepped. With toda
 
 In 5000564, a reader's reset notice named the lost session and not the later one, which the checker does not accept. The overtaken message was marked.
 
+In 2061, a canyon of 53 nodes under loss, a shutdown notice reached two nodes and not six other readers within 120 s. It is not traced, and the seed no longer fails.
+
 We designed, and did not build, one cell that lists the boots whose writes have been dated. The owner would have to withhold its write until it knows that it has the newest such list,
 which it never does, and every boot without a wall clock would send one. A list in each version is the ancestor list that the [core](core.md) removed, and rows have no room for it.
 `cellmesh restore` into the same directory is not affected, because it keeps the newest own cells.
