@@ -1,0 +1,58 @@
+# Places
+
+**Problem.** A coordinator could not put a drop point, a hazard or a fire perimeter on the other radios' maps.
+
+## How many cells
+
+| Option | Result |
+|---|---|
+| One cell with all of an owner's places | Not built. Each change sends them all: 16 points are over 200 bytes, or six windows. One write of a wiped owner would erase them all. |
+| A cell for each name | Not built. Deleted names would need tombstones without a bound, or a rule for forgetting them. |
+| 16 cells for each owner | Chosen. A deletion is a value, so rules 3 to 10, repair and the checker apply unchanged. |
+
+The cost is one case. An owner that has lost its disk cannot know which cells are in use, and a new place replaces one of its k unseen
+ones with a probability of k/16. The search for a free cell starts at a hash of the name, because starting at 0 would make that certain.
+
+A place has a 32-bit id on the air. With the name as the key, each gateway would need a stored map from waypoint ids to names, and a rename would be two writes.
+
+## Vouching
+
+Places are part of the text hash of a full row. A restored reader therefore never shows a deleted hazard as current, and no row grows.
+In exchange, a restarted reader that lacks one place shows that owner's status as last known until repair brings it. Absent cells do not enter
+the hash, so `crew` has the same history hash with and without this feature.
+
+Dense columns for 16 more kinds would take 390 kB for each node, so they are sparse. The checker has rows only for the kinds that a run uses.
+
+## Size and spread
+
+A value takes 13 bytes for "DP 7", 35 for a polygon of 8 vertices, and 88 for one of 24 with a note. The times below are until 95% of every third node
+of `millbrook` hold it, in virtual time, for three writers each, sampled every 10 s.
+
+| Exposure limit | Point | 8 vertices | 24 vertices |
+|---|---|---|---|
+| 2.0, that of other cells | 20, 30, 20 s | 20, 20, 20 s | 40, 30, 40 s |
+| 3.5 | 20, 30, 20 s | 30, 40, 20 s | 40, 30, 40 s |
+
+The guess that a long cell needs more repeats was wrong, so places have no limit of their own.
+
+## A drill on a live mesh
+
+Two pages in Chromium, two Meshtastic library clients, the CLI and the Python client, at speed 1. Three repeaters were killed and a crew was cut off;
+later one page's node was wiped and the other's restarted. The machine was overloaded during the larger run: up to 34% of the frames were sent late.
+
+| Seconds until | `district`, 160 nodes | `millbrook`, 640 nodes |
+|---|---|---|
+| An emergency, an urgent message and an alert reach a page | 7, 13, 9 | 7, 8, 29 |
+| A waypoint, and its deletion, reach all sampled nodes | 10, 13 | 11, 25 |
+| A polygon of 24 vertices does | 76 | 16 of 40 after 400 |
+| An order is confirmed by all that can be reached | 210 | 416 of 588 after 300 |
+| The wiped node has every place again | 94 | Over 900 |
+| The restarted node vouches for another's place | 184 | Over 900 |
+
+No confirmation of 554 lacked its inbox entry. The drill showed that neither the page nor a Meshtastic client could raise an emergency, and that
+the latter could not give an order. Hence the SOS button and the text commands.
+
+## Gateways
+
+A gateway logs each cell's highest version, and deletes a place only on a later write. Comparing lists would have deleted every hazard from the phones
+when the gateway's node was wiped. A waypoint's `expire` is 2^31 - 1, because older Android releases hide one with 0.
