@@ -26,14 +26,16 @@ Dense columns for 16 more kinds would take 390 kB for each node, so they are spa
 ## Size and spread
 
 A value takes 13 bytes for "DP 7", 35 for a polygon of 8 vertices, and 88 for one of 24 with a note. The times below are until 95% of every third node
-of `millbrook` hold it, in virtual time, for three writers each, sampled every 10 s.
+of `millbrook` hold it, in virtual time, for each writer of one run, sampled every 10 s. Under load, three repeaters are off and two orders to
+`#all` are being confirmed.
 
-| Exposure limit | Point | 8 vertices | 24 vertices |
-|---|---|---|---|
-| 2.0, that of other cells | 20, 30, 20 s | 20, 20, 20 s | 40, 30, 40 s |
-| 3.5 | 20, 30, 20 s | 30, 40, 20 s | 40, 30, 40 s |
+| Exposure limit | Point | 8 vertices | 24 vertices | 8, under load | 24, under load |
+|---|---|---|---|---|---|
+| 2.0, that of other cells | 20, 30, 20 s | 20, 20, 20 s | 40, 30, 40 s | 70, 20 s | 280, 160, 210, 40 s |
+| 3.5, chosen | 20, 30, 20 s | 30, 40, 20 s | 40, 30, 40 s | 90, 30 s | 90, 100, 120, 40 s |
 
-The guess that a long cell needs more repeats was wrong, so places have no limit of their own.
+The runs without load suggested that the limit does not matter. The drill below, which ran with 2.0, showed otherwise. The orders had 577 and 277
+confirmations after 300 s with 2.0, and 575 and 291 with 3.5.
 
 ## A drill on a live mesh
 
@@ -51,6 +53,8 @@ later one page's node was wiped and the other's restarted. The machine was overl
 
 No confirmation of 554 lacked its inbox entry. The drill showed that neither the page nor a Meshtastic client could raise an emergency, and that
 the latter could not give an order. Hence the SOS button and the text commands.
+On 640 nodes, a dismissed emergency did not alarm again within 400 s of its radio's return. The alarm waited for the node to vouch for the cell;
+it now needs only evidence of the radio.
 
 ## Gateways
 

@@ -90,6 +90,16 @@ def test_dismissed_emergency_returns_only_when_its_radio_is_heard(log):
     assert list_alarms(log) == [("help", True, True)]
 
 
+def test_dismissed_emergency_returns_before_the_node_vouches_for_its_radio(log):
+    last_known = LateCells(emergency=add_emergency(ANA, 1, "help").emergency)
+    record_view(log, replace(remove_cells(ANA, "gone", 960), last_known=last_known))
+    log.acknowledge_alarms(list_keys(log))
+    log.dismiss_emergencies(list_keys(log))
+    assert list_alarms(log) == []
+    record_view(log, replace(remove_cells(ANA, "catching_up", 0), last_known=last_known))
+    assert list_alarms(log) == [("help", True, True)]
+
+
 def test_poll_ahead_of_the_stream_hides_no_status(log):
     texts = ["need help", "all clear", "resting"]
     views = [replace(ANA, status=Cell(text, Version(1, 7, n), 0)) for n, text in enumerate(texts)]

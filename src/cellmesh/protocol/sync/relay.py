@@ -41,6 +41,7 @@ from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
 from cellmesh.protocol.sync.summaries import RECENT_AGE_US
 from cellmesh.protocol.sync.urgency import list_predecessors
+from cellmesh.protocol.values import PLACE_KINDS
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     ALL_TOPIC,
@@ -62,6 +63,7 @@ OLD_EXPOSURE = 1.0  # An old record came by repair, so most neighbours have it.
 CELL_EXPOSURE = 2.0
 # Every reader must have an end within 120 s, and a revocation before the network key changes.
 KIND_EXPOSURES = {END: 6.0, SITE: 4.0, MEMBER: 1.5, REVOCATION: 4.0}
+KIND_EXPOSURES |= dict.fromkeys(PLACE_KINDS, 3.5)  # A reader needs each fragment of a polygon.
 END_REPEAT_INTERVAL_US = SHUTDOWN_NOTICE_US // 3  # The first sends share their losses.
 OVERDUE_SHARE = 0.15  # Of any turn: the most that overdue evidence takes ahead of messages.
 # Shares of the room that is left, while rows are due. They are also the least that repair gets.

@@ -164,7 +164,9 @@ class IncidentLog:
                 event = replace(event, ended_at=None)
             elif event.ended_at is None:  # It raises an alarm all the same.
                 event = replace(event, ended_at=now)
-        if is_vouched and event.dismissed_at and (sighting.heard_at or 0) > event.dismissed_at:
+        # A large mesh may need many minutes more to vouch for the cells of a radio that is back.
+        is_heard_since = (sighting.heard_at or 0) > (event.dismissed_at or math.inf)
+        if is_heard_since and event.ended_at is None:
             event = replace(event, acknowledged_at=None, dismissed_at=None)
         self._put_event(replace(event, written_at=event.written_at or written_at))
 
