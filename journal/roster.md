@@ -85,6 +85,7 @@ node counts as connected to none. A delivery that is outstanding when its reader
 |---|---|
 | `cellmesh soak --roster`, 300 tiny seeds | No wrong answer. 13 did not converge in time. |
 | `cellmesh soak --roster --fire-day --seed 1001`, 200 tiny and small seeds | No wrong answer. 18 did not converge in time, against 20 without `--roster`. |
+| `cellmesh soak --roster --seed 2001`, 15 medium seeds | No wrong answer. 11 did not converge in time, against 8 without `--roster`. |
 | `python -m audit.roster crew` | No wrong answer, and nothing missing 182 s after the last fault |
 | `python -m audit.roster millbrook --speed 1.5` | No wrong answer. All 639 nodes had every change, but a wiped radio still lacked 2 direct messages after 1,254 s. In virtual time, 1 of 12 wiped radios did so without a roster change. |
 | The same with `--seed 2`, on a later transport | No wrong answer, and nothing missing after 287 s |
