@@ -62,7 +62,7 @@ def test_faults_apply_every_action_and_end_with_the_nodes_running(tmp_path):
     run_case(create_flood_case(*names, "shut_down_node", "pause_node"), tmp_path)
     trace = (tmp_path / "faults.log").read_text(encoding="utf-8")
     expected_steps = {*Action, "block link", "disk full", "crash at disk"} - {Action.STATUS}
-    expected_steps -= ROSTER_ACTIONS  # Flooding has no roster cells.
+    expected_steps -= ROSTER_ACTIONS  # See the next test.
     assert [step for step in expected_steps if f"] {step}" not in trace] == []
     assert "] StatusWrite" in trace
     lifecycle = (EventType.BOOT, EventType.RESUME, EventType.CRASH, EventType.STOP, EventType.PAUSE)
