@@ -55,7 +55,7 @@ def measure_delay_ms(sender: tuple[Path, str], recipient: tuple[Path, str], text
 @click.argument("source", default="crew")
 @click.option("--message-count", default=9)
 @click.option("--warmup-s", default=90)
-@click.option("--interval-s", default=7.0, help="Between two messages.")
+@click.option("--interval-s", default=20.0, help="Between two messages.")
 def main(source: str, message_count: int, warmup_s: int, interval_s: float) -> None:
     scenario = load_scenario(source)
     radio = scenario.settings.radio

@@ -39,6 +39,22 @@ earliest sender within 20 s, on a machine with a load of 20 to 64 on 32 cores:
 
 The guard is 16 ms. So a host needs an idle core, and a USB bridge that holds bytes for 16 ms, as FTDI's does by default, is untested.
 
+## Messages
+
+Median delay of nine direct messages each way between the coordinator and the serial node, and a simulated crew mate in the same run. The timeout was 180 s.
+Other work shared the machine in every run.
+
+| Mesh | A message every | From, to the serial node | From, to the simulated node |
+|---|---|---|---|
+| `crew` | 7 s | 2.6, 5.2 s | 3.6, 4.8 s |
+| `crew` | 7 s | 27, 67 s | 17, 95 s |
+| `crew` | 20 s | 4.0, 4.8 s | 3.9, 4.0 s |
+| `thousand`, 4 minutes after boot | 7 s | 69, 90 s | 74, 146 s |
+| `thousand`, 15 minutes after boot, a later protocol, 18% of all frames shifted | 10 s | timeouts | timeouts |
+
+The second row looked like a regression. But in virtual time, without a modem, that load gives medians of 5 to 31 s over four seeds, equal in both
+versions, so the benchmark now sends every 20 s. A third run on `thousand` ended in a client's timeout at a load of 600. None ran on an idle machine.
+
 ## RSSI
 
 A packet's RSSI includes the noise, and the protocol takes RSSI less the sensitivity for a link's margin. Below an SNR of 5 dB the driver
