@@ -116,16 +116,38 @@ def test_request_of_a_session_gets_no_message_of_a_sibling_branch(ana, ben, cho)
     assert list_answers(ben, cho, ana) == missing
 
 
+def test_wiped_owner_shows_no_earlier_status_before_the_later_one_returns(ana):
+    earlier, later = (write_version(ana, STATUS, index) for index in range(2))
+    ana.wipe().merge_records(earlier)
+    ana.timeline.advance(65)
+    view = ana.view_owner(ana)
+    assert (STATUS in view.cells, view.last_known[STATUS].copy.value) == (False, earlier.value)
+    ana.merge_records(later)
+    ana.timeline.advance(65)
+    assert STATUS not in ana.view_owner(ana).cells
+    ana.timeline.advance(10)
+    assert ana.view_owner(ana).cells[STATUS].copy.value == later.value
+
+
+def test_write_after_an_adoption_is_readable_at_once(ana):
+    earlier = write_version(ana, STATUS, 0)
+    ana.wipe().merge_records(earlier)
+    ana.write_status(earlier.value)
+    assert STATUS in ana.view_owner(ana).cells
+
+
 @pytest.mark.parametrize("has_later_write", [False, True])
 def test_wiped_owner_shows_the_last_status_that_it_hears(ana, has_later_write):
     """Both runs have the same empty disk and input, until the later write's holder returns."""
     earlier = write_version(ana, STATUS, 0)
     later = write_version(ana, STATUS, 1) if has_later_write else earlier
     ana.wipe().merge_records(earlier)
+    ana.timeline.advance(120)
     view = ana.view_owner(ana).cells[STATUS]
     assert (view.copy.value, view.value_age_us) == (earlier.value, None)
     ana.timeline.advance(HOUR_S)
     ana.merge_records(later)
+    ana.timeline.advance(120)
     assert ana.view_owner(ana).cells[STATUS].copy.value == later.value
 
 
@@ -246,3 +268,23 @@ def test_status_without_a_wall_clock_is_dated_by_the_first_heard_clock(ana, ben)
     ben.receive_all(ana)
     ben.receive_all(ana.restart(snapshot))
     assert ben.get_cell(ana, STATUS).value == "status 1"
+
+
+def test_fork_on_an_undated_clock_is_not_covered_by_an_earlier_notice(ana, ben):
+    ben.merge_records(ana.send_message("#all", "first"))
+    assert ben.deliver_records(ana.wipe().send_message("#all", "second"))[1] == "reset"
+    ana.wall_clock_error_s = None
+    assert ben.deliver_records(ana.wipe().send_message("#all", "third"))[0] == "reset"
+
+
+def test_lost_message_after_a_gap_is_marked_if_a_later_one_has_passed(ana, ben, ridge):
+    """The wiped sender continues the chain from a lower number, so only the stamps differ."""
+    first = ana.send_message("#all", "first")
+    ana.restart()
+    *_, lost = (ana.send_message("#all", text) for text in ("a", "b", "lost"))
+    ana.wipe().merge_records(first)
+    ben.merge_records(first, lost)
+    ana.timeline.advance(10)
+    later = ana.send_message("#all", "later")
+    assert ben.deliver_records(later, age_s=1)[-1] == "later"
+    assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S)[-1] == "lost (order unknown)"
