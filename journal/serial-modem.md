@@ -54,6 +54,8 @@ Other work shared the machine in every run.
 
 The second row looked like a regression. But in virtual time, without a modem, that load gives medians of 5 to 31 s over four seeds, equal in both
 versions, so the benchmark now sends every 20 s. A third run on `thousand` ended in a client's timeout at a load of 600. None ran on an idle machine.
+The last row's cause is not established. In virtual time, 900 s of `thousand` with this preamble deliver a median direct message in 26 s with the
+earlier protocol and 37 s with the later, which sends 13,400 frames instead of 7,146.
 
 ## RSSI
 
