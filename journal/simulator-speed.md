@@ -197,8 +197,6 @@ one node's grants at both commits, as above, is the next step.
 
 ## Not tried
 
-- Granting a long frame to its receivers at once, outside the round, so that their decoding overlaps
-  later rounds. It costs at most the 83 extra grants a second of the third row above.
 - Relay processes that share the `send` calls of a large round.
 
 ## What is left outside the protocol
@@ -218,3 +216,67 @@ No function of the simulator has over 2%, so even a free simulator would gain ab
 **Huge pages, not kept.** Each reception visits another node's objects, so we moved the heap to huge pages with `MADV_COLLAPSE`.
 `millbrook --duration 300`, alternately on an idle machine, with one hash: 69.6, 79.6 and 72.2 s without, and 78.8, 69.1 and 68.6 s with.
 Two pairs on the shared machine gave 4% too. That is less than the range, and needs Linux-only code.
+
+## A sliding window
+
+With slotted gossip the main job ran at 21 times real time, and the cores were idle for 64% of it
+([where-the-time-goes.md](where-the-time-goes.md)). Each row below is one change against the row
+before it: `millbrook --duration 600` on 32 cores, alternately, with one hash in each pair. The first
+run on each machine is the slowest.
+
+| Change | Times real time before | After |
+|---|---|---|
+| One SQLite transaction for 32 syncs | 16.5, 19.9, 20.3 | 21.7, 20.4, 23.2 |
+| No barrier, and early grants on 80% of the cores | 15.6, 20.0, 23.6 | 22.4, 28.7, 29.7 |
+| A locked receiver runs to the end of its frame (and the integer reader again, see below) | 22.5, 28.7, 29.5 | 30.0, 29.8, 30.2 |
+
+- **Batches.** The nodes' time on disk fell from 81 to 13 core-seconds. A simulated crash commits the
+  batch before it closes the database, so each boot reads the same records. A real disk error is
+  reported up to 31 syncs later, and ends the run as before.
+- **The window** moves on when its earliest node has reported. A node that still holds a grant keeps
+  its old bound. Idle cores take the receptions of nodes that are not yet due, which raises the
+  grants by two thirds. Several machines still use rounds, since an early grant costs a round trip.
+- **Locks.** Wrong guess: a receiver that is locked on a turn can get no other frame, so I expected
+  most windows to vanish and the run to gain a quarter. A sixth of them did, for 3% to 4%: the cores
+  were already taken by the last turn's receptions. Three bounds keep it safe: the sender's next
+  action, the first queued radio operation, and the node's own request. The determinism test with
+  shuffled reports fails without any one of them. Its first versions did not, because the
+  senders' own timers kept every extension short.
+
+A model of the scheduler with 31 ideal cores gave 18 ms for each simulated second, against 26 ms
+measured, so placement came next. `millbrook --duration 300`, seconds of simulating, three runs:
+
+| Variant | 25 grants at once | 38 or 40 | 64 |
+|---|---|---|---|
+| Placed by the kernel | 21.7, 16.2, 16.2 | **15.1, 15.2, 14.6 (kept)** | 20.5, 15.7, 15.2 |
+| A core reserved for the channel process | 15.6, 15.4, 15.5 | 14.1, 14.8, 13.4 | 15.0, 15.1, 13.4 |
+| That, and it spins | 16.7, 16.3, 15.5 | 13.8, 14.2, 13.5 | |
+| That, without `SCHED_BATCH` | 16.7, 16.3, 15.3 | | |
+| Spinning, and each of 28 grants pinned to a free core | 13.5, 12.8, 12.6 | | |
+
+The first column and the spinning row ran on one machine, and the rest on another with a slightly
+later protocol. Pinning gains about 15%, but was not kept: it is for Linux only, and on a shared
+machine a pinned node would wait behind another program while other cores are free. I did not measure that cost.
+
+### The other changes
+
+- **Rows.** Without generators, enum lookups and named tuples' constructors, encoding a frame went from
+  194 and 248 µs to 146 and 193 µs on a loaded machine. Decoding gained about a fifth, within the noise.
+- **Wrong guess: a reader on a string of binary digits.** It took 190 to 220 µs a frame against 160 to
+  175 µs for shifts of one long integer, and was reverted.
+- **The checker** computes the coverage, the connectivity and four checks in other processes, and the
+  conversion writes the channel's tables beside the copies. Both phases together fell from 14 to 9 s.
+- **Caches.** The fingerprints and copies of row cells, which a node process uses once, took 3.5 MB in
+  a `millbrook` repeater. In a radio, the smaller caches now take 0.2 MB. `thousand` was not measured before.
+- **In-process**, all of this gives 6.2, 6.1 and 6.1 times real time against 6.2, 5.9 and 5.7, run side
+  by side. Without the shared caches of decrypted and decoded frames it is 3.8, 3.9 and 4.0.
+- **Two cores:** `district --duration 100` went from 15.9, 21.0 and 19.0 to 21.8, 23.4 and 25.4 times.
+
+### Not kept, or not built
+
+- **mypyc** compiled the protocol and the host after a few edits. A replay of recorded grants gave the
+  same output at 326 to 370 µs a reception against 461 to 609 µs. That 1.5 would need a C compiler on
+  every machine, and it turns generators into lists, of which one here is endless.
+- **Lookahead by slot.** Nodes transmit only at the start of a slot, which would allow one window for
+  each slot instead of 12 a second. But any frame may move a node's clock, and with it all its slots,
+  so the scheduler would have to track every node's phase.
