@@ -255,17 +255,19 @@ measured, so placement came next. `millbrook --duration 300`, seconds of simulat
 | Spinning, and each of 28 grants pinned to a free core | 13.5, 12.8, 12.6 | | |
 
 The first column and the spinning row ran on one machine, and the rest on another with a slightly
-later protocol. Pinning gains about 15%, but was not kept: it is for Linux only, and on a shared
-machine a pinned node would wait behind another program while other cores are free. I did not measure that cost.
+later protocol. Pinning gains 7% over 40 grants with spinning, and 15% over the kept variant on the
+other machine. It is for Linux only, and on a shared machine a pinned node would wait behind another
+program while other cores are free. I did not measure that cost, and did not keep it.
 
 ### The other changes
 
 - **Rows.** Without generators, enum lookups and named tuples' constructors, encoding a frame went from
-  194 and 248 µs to 146 and 193 µs on a loaded machine. Decoding gained about a fifth, within the noise.
+  194 and 248 µs to 146 and 193 µs on a loaded machine. Decoding was timed only
+  with the reader below, where it gained nothing; from that, the kept code should gain about a fifth.
 - **Wrong guess: a reader on a string of binary digits.** It took 190 to 220 µs a frame against 160 to
   175 µs for shifts of one long integer, and was reverted.
 - **The checker** computes the coverage, the connectivity and four checks in other processes, and the
-  conversion writes the channel's tables beside the copies. Both phases together fell from 14 to 9 s.
+  conversion writes the channel's tables beside the copies. Both phases together fell from 15 to 9 s.
 - **Caches.** The fingerprints and copies of row cells, which a node process uses once, took 3.5 MB in
   a `millbrook` repeater. In a radio, the smaller caches now take 0.2 MB. `thousand` was not measured before.
 - **In-process**, all of this gives 6.2, 6.1 and 6.1 times real time against 6.2, 5.9 and 5.7, run side
@@ -276,7 +278,7 @@ machine a pinned node would wait behind another program while other cores are fr
 
 - **mypyc** compiled the protocol and the host after a few edits. A replay of recorded grants gave the
   same output at 326 to 370 µs a reception against 461 to 609 µs. That 1.5 would need a C compiler on
-  every machine, and it turns generators into lists, of which one here is endless.
+  every machine, and it turns generator expressions into lists, of which one here is endless.
 - **Lookahead by slot.** Nodes transmit only at the start of a slot, which would allow one window for
   each slot instead of 12 a second. But any frame may move a node's clock, and with it all its slots,
   so the scheduler would have to track every node's phase.
