@@ -56,9 +56,13 @@ Each finding has a test in `tests/audit` with a doctored record.
 | `8eba59e`, `district` 1, speed 4 | 16% | 653, 10 of 7,337 | A wiped owner's earlier status; an acknowledged status and emergency not returned | 937 of 5,120 |
 | `35a6198`, `district` 2, speed 5 | 15% | 141, 0 of 7,790 | A wiped owner's earlier status | 123 of 5,120 |
 | `e2667b2`, `millbrook` 3, speed 2 | 30% | 20,232, 11,720 of 68,052 | 7,197 false gone reports; 14 late shutdown notices; two acknowledged cells not returned | 20,059 of 20,480 |
+| `3448df9`, `district` 4, speed 5 | 18% | 517, 1 of 9,150 | 12 false gone reports of one radio | 1,646 of 5,120 |
 
 Most missing deliveries had one cause. A radio's backlog of 128 short messages was acknowledged at one in 10 to 20 s, and readers held its later
 channel messages behind it. The emergency of the first run was not lost: all 31 other nodes had it as last known, and it returned after another restart.
+
+The stale copies are the protocol's, not the machine's. In virtual time, `district` 4 has 13,452 copies stuck for over 15 minutes at `a6ec055`, and 13,628 at `35a6198`;
+its position staleness p95 is 12 minutes. `millbrook` did not recover from the restart of all nodes: 1,500 s later, four sampled readers showed 56 to 80 of the 640 owners as alive.
 
 **A wiped owner's earlier value** appeared in the first five runs, and was about to be listed as undecidable. The records showed that in four of six events
 the later value arrived 3, 31, 59 and 62 s after the earlier one. An owner now lists an adopted cell as last known for 75 s. In the other two, the later write
