@@ -2,7 +2,7 @@
 
 Each case continues from one settled mesh: it pauses a random set of radios, resumes them together,
 and counts the frames that repair costs. A case that pauses no radio gives the background.
-Prints a table and writes docs/images/repair-implosion.png.
+Prints a table and writes out/repair-implosion.png.
 """
 
 import argparse
@@ -26,7 +26,7 @@ from cellmesh.scenario.model import NodeKind
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 
-CHART_PATH = Path(__file__).parents[1] / "docs/images/repair-implosion.png"
+CHART_PATH = Path("out/repair-implosion.png")
 RADIO_COUNT = 260
 PAUSED_COUNTS = (0, 10, 50, 200)
 WRITER_COUNT = 5

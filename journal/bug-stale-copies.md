@@ -63,4 +63,5 @@ Tests: `test_millbrook_has_no_stuck_copy`, `test_no_copy_of_district_is_over_a_m
 These misses do not change the exit status of `run`, or every large mesh would fail it and hide the wrong answers:
 `test_run_that_misses_a_timing_promise_exits_with_status_1`.
 
-With the [new core](core.md), rows need no session, and all 24 seeds of `test_slow_modem_leaves_no_copy_stuck` pass.
+With the [new core](core.md), rows need no session, and all 24 seeds of `test_slow_modem_leaves_no_copy_stuck` passed.
+Since the shorter round, 3 of them fail again, with 1 to 10 stuck copies: seeds 3, 5 and 9 at `8eba59e`, and 3, 6 and 9 in 0.4.0.

@@ -10,3 +10,5 @@ Means of the three seeds of `make gate`:
 
 The last row is the new baseline. All of its 43 s of staleness come from the [digest of changed mail](bug-last-message-is-not-advertised.md): without only that, the
 same code gives 47 s and 289 s.
+
+Release 0.4.0 lowers both baselines to its own means, which `benchmarks/millbrook_gate.py` has.
