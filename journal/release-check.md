@@ -1,7 +1,35 @@
 # The release check
 
 A reader who wrote none of the product's code listed its promises, and checked each against a record of live meshes under faults.
-All live runs shared a 32-core machine with a load of 25 to 100, so each states its share of late frames.
+**The released code, `af30bc7`, fails the audit at 160 and at 640 nodes.** Each figure is of one run.
+
+## Results on the released code
+
+| Figure | `district`, seed 11, speed 5, 8 idle cores | `millbrook`, seed 12, speed 3.7, 32 mostly idle cores |
+|---|---|---|
+| Frames that the channel shifted or dropped | 22% | 36% |
+| Acknowledged deliveries missing after 120 s of quiet | 1,208 of 8,367 | 9,615 of 61,246 |
+| The same after 600 s; the goal is 0 | **5** | **4,971** |
+| False gone reports | 0 | **32,253** |
+| Deliveries out of order that no earlier notice covers | **5**, of one message | 0 |
+| Acknowledged messages of a wiped sender that reached no inbox | 0 | **5**; a later message passed two of them without a notice |
+| Acknowledged cells not back at their wiped owner | 0 | **4** |
+| Gone reports without the last status or its mark | 0 | **1** |
+| Older versions, unwritten values, duplicates, false receipts or confirmations | 0 | 0 |
+| Reader and owner pairs unconverged after 600 s | 2,771 of 5,120 | 20,116 of 20,480 |
+| `faults`: message delay p50, urgent delay p99 | 34 s, 20 s | 235 s, 37 s |
+
+These findings were not traced. The audit cannot tell a lost message or cell from one that a holder has not passed on yet.
+Both speeds make frames late even on idle cores, so the live figures are pessimistic; no audit ran at speed 1. In virtual time, the replay of an earlier
+`millbrook` record at `3448df9` delivered 99.8%, but had 4,449 false gone reports and a position staleness p95 of 63 minutes. So late frames probably
+explain most of the missing deliveries, but the protocol itself fails to recover the map.
+
+| Other check | Result |
+|---|---|
+| Meshes that the code of `dd29bf4`, `5bce3e4`, `f06650b` and `8eba59e` filled resume whole; the documented programs of the last two run | Passed |
+| A wheel and a git URL install, and run 120 s of `millbrook` outside the checkout | Passed |
+| A clean clone installs by `make`, runs 120 s of `millbrook`, and passes `tests/audit` and `tests/cli` | Passed at `a6ec055` |
+| `python -m audit.roster` | No finding on `crew` at `e2667b2`, or on `district` at `a6ec055` |
 
 ## The promises
 
@@ -48,6 +76,8 @@ Each finding has a test in `tests/audit` with a doctored record.
 - **A slow machine was silent.** The launcher now [warns](slow-host.md).
 
 ## Results before the last fixes
+
+These runs shared a 32-core machine with a load of 25 to 100.
 
 | Code, scenario, seed | Late frames | Deliveries missing after 120 s, 600 s | Wrong answers | Pairs unconverged at 600 s |
 |---|---|---|---|---|
