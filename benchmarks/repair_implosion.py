@@ -189,6 +189,7 @@ def draw_chart(results_by_seed: dict[int, list[Result]], protocol: str) -> None:
         axes.set_ylim(0, 1.1 * axes.get_ylim()[1])
         axes.grid(alpha=0.3)
         axes.legend()
+    CHART_PATH.parent.mkdir(exist_ok=True)
     figure.savefig(CHART_PATH)
 
 

@@ -19,7 +19,8 @@ For 2,700 s, by seed:
 | 0.3; 0.63; 1.5, doubling in 1.3 minutes | 237, 575, 215, 333 | 0, 1, 0, 5 | 483, 571, 530, 600 | 376, 2 | 196 |
 | 0.3; 0.55; 0.7, without peer repair | 68, 226, 211 | 0, 0, 2 | 849, 915, 1,009 | | 204 |
 
-A wrong answer outranks 10 s of staleness, so the third row is the default. **It does not remove false gone reports:** whole hours of `churn` and `implosion` still have 0 to 4.
+A wrong answer outranks 10 s of staleness, so the third row is the default. **It does not remove false gone reports:** whole hours of `churn` and `implosion` had 0 to 4 in the sweeps.
+The release has none on three seeds of `churn`, but 0, 9 and 1 on `implosion` (before: 0, 3, 2) and one on `wide`.
 More than half of the old evidence is of weak crews whose reports no repeater captures twice in a row. Two cycles and the rounding are then 420 s, and the retry has 90 s to cross the valley.
 In `churn`'s minutes of 25% loss, repeaters capture 59% of the report frames.
 

@@ -42,6 +42,24 @@ The best other end is 121 B, about 2 s faster and 15 s staler. That is within th
 | Summaries of new messages for 70 s instead of 120 | 30, 33, 29, and two runs with a missing delivery | 221, 246, 215 |
 | Telemetry at 70% of its weight, seeds 1 to 3 | 30, 30, 25 | 226, 238, 214; telemetry up to 2,780 |
 
+## Surge got slower
+
+The sweeps cut `surge` to 2,700 s, where every build had a p99 of 110 to 210 s. That was a mistake: its backlog builds up in the second half. Whole hours, seeds 1 to 3:
+
+| Build | Message p99 (s) | Least share delivered |
+|---|---|---|
+| `8eba59e` | 471, 418, 324 | 99.97% |
+| **0.4.0** | 717, 825, 1,266 | 98.84% |
+| Without peer repair | 621, 789, 420 | 99.97% |
+| Peers are silent while windows are congested | 970, 599, 473 | 99.93% |
+| Without direction | 969, 732, 454 | 99.98% |
+| Astray messages keep their whole exposure | 678, 1,689, 774 | 98.80% |
+| A useful message does not count as at the front | 604, 820, 530 | 99.98% |
+| Astray messages do not go last (two seeds) | 622, 716 | 99.97% |
+
+The tail is the acknowledgement in every row, so it is the window. No one change explains it, and the cause is not found. The runs that miss 1% all have both
+peer repair and direction. Not yet removed one at a time: the cheaper liveness, the lifetime weight, and the two changes to repair's sweeps and requests.
+
 ## What stands in the way
 
 - **Messages are 14 times their limit,** because the channel is not idle: it is always in some pair's turn, and preempting a turn cost as much as it gained ([models](lean-transport.md#messages)).

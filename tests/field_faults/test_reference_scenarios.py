@@ -35,13 +35,17 @@ def test_surge_gets_its_messages_through(tmp_path):
     assert summary["message_delivery_ratio"] > 0.999
 
 
-@expect_failure("false-gone")
 def test_churn_reports_no_running_radio_gone(tmp_path):
     for seed in (1, 2, 3):
-        false_gone_count = run_reference(tmp_path, "churn", 3000, seed)["false_gone_count"]
-        if false_gone_count > 100:  # No expected failure: the open bug explains only a few.
-            pytest.fail(f"false_gone_count={false_gone_count} at seed={seed}")
-        assert false_gone_count == 0
+        assert run_reference(tmp_path, "churn", 3000, seed)["false_gone_count"] == 0, f"{seed=}"
+
+
+@expect_failure("false-gone")
+def test_implosion_reports_no_running_radio_gone(tmp_path):
+    false_gone_count = run_reference(tmp_path, "implosion", 4500, 2)["false_gone_count"]
+    if false_gone_count > 100:  # No expected failure: the open bug explains only a few.
+        pytest.fail(f"{false_gone_count=}")
+    assert false_gone_count == 0
 
 
 def test_overloaded_mesh_reports_no_running_radio_gone(tmp_path):
@@ -71,19 +75,9 @@ def test_cold_start_of_thousand_delivers_every_message_in_five_minutes_of_quiet(
     assert run_reference(tmp_path, "thousand", 1000)["message_delivery_ratio"] == 1
 
 
-@pytest.mark.parametrize(
-    "case",
-    [
-        ("thousand", 1200, 3),
-        pytest.param(("churn", 4500, 2), marks=expect_failure("slow-convergence")),
-    ],
-    ids=str,
-)
+@pytest.mark.parametrize("case", [("thousand", 1200, 3), ("churn", 4500, 2)], ids=str)
 def test_overloaded_mesh_delivers_every_message_in_five_minutes_of_quiet(tmp_path, case):
-    delivery_ratio = run_reference(tmp_path, *case)["message_delivery_ratio"]
-    if delivery_ratio < 0.9999:  # No expected failure: the open bug explains only a few.
-        pytest.fail(f"message_delivery_ratio={delivery_ratio}")
-    assert delivery_ratio == 1
+    assert run_reference(tmp_path, *case)["message_delivery_ratio"] == 1
 
 
 @expect_failure("slow-convergence")
