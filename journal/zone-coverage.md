@@ -29,3 +29,9 @@ the cold start, and no new fix replaced it for 40 minutes. A position that has l
 lag now grows in proportion to its age. The extra sends grow only with the logarithm of that age. It also takes `morning` from 408 to 370 s.
 
 While a reader has just booted, each unchanged fix adds 0.35 to its lag. At 0.2 `morning` has 416 and 426 s, at 0.35 it has 370 and 372 s, and at 0.6 it has 387 and 381 s.
+
+## Rounding
+
+`millbrook`, seed 3, has another `history_sha256` on a processor with AVX-512 than on one with AVX2. With `NPY_DISABLE_CPU_FEATURES="X86_V4 AVX512_ICL AVX512_SPR"` and
+`OPENBLAS_CORETYPE=Haswell`, 640 processes on the first give the hash of an in-process run on the second. The likely source is this design's logarithms and matrix products, whose
+last bits decide ties between rows. Rounding the shares and summing without BLAS should remove it, and was not tried.
