@@ -13,7 +13,9 @@ from numpy.typing import NDArray
 from cellmesh.protocol.access.neighbours import PATH_LOSS_DB_PER_DECADE, Neighbour
 from cellmesh.protocol.access.sites import assign_colours
 from cellmesh.protocol.access.slots import SlotGrid
-from cellmesh.protocol.core.records import SITE, Cell
+from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.core.grid import get_cell_size_m
+from cellmesh.protocol.core.records import SITE, SITE_UNIT_M, Cell
 from cellmesh.protocol.core.store import RecordStore
 
 CAPTURE_DB = 6
@@ -39,11 +41,12 @@ def _compute_gains(
 class Coverage:
     """Zones are in the order of the roster's repeaters. One with an unknown site has no reader."""
 
-    def __init__(self, address: int, grid: SlotGrid, store: RecordStore) -> None:
-        self._address = address
+    def __init__(self, context: NodeContext, grid: SlotGrid, store: RecordStore) -> None:
+        self._address = context.address
+        self._site_unit_cells = SITE_UNIT_M / get_cell_size_m(context.network)
         self._grid = grid
         self._store = store
-        self.points = np.zeros(len(grid.repeaters), complex)  # By zone.
+        self.points = np.zeros(len(grid.repeaters), complex)  # By zone, on the position grid.
         self.zones: dict[int, int] = {}  # By repeater. Empty while there is no estimate.
         self.shares = np.zeros((len(self.points),) * 2)  # By the sender's zone and the reader's.
 
@@ -62,6 +65,6 @@ class Coverage:
         )
         margins_db = 10 * np.log10(gains / (noise_gain + 10 ** (CAPTURE_DB / 10) * partner_gains))
         indexes = list(zones.values())
-        self.points[indexes] = [complex(*site.value) for site in sites]
+        self.points[indexes] = [complex(*site.value) * self._site_unit_cells for site in sites]
         shares = MAX_RECEPTION_SHARE / (1 + np.exp(-margins_db / SPREAD_DB))
         self.shares[np.ix_(indexes, indexes)] = shares

@@ -233,6 +233,8 @@ class FrameDispatcher:
         if self.relay is not None:
             if not self.relay.queue.has_parallel_paths():
                 exposure *= SINGLE_PATH_EXPOSURE
+            elif self._grid.get_kind(frame.slot) is SlotKind.WINDOW:
+                self.relay.rows.unechoed_addresses.add(origin.sender)
             self.relay.rows.note_rows(rows, new_rows, exposure, now_us, origin.sender)
 
     def _has_unshared_row(self, rows: tuple[Row, ...], sender: int, now_us: int) -> bool:

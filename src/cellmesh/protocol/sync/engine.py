@@ -359,6 +359,7 @@ class Gossip:
             backoff_db = self._peers.backoff_db
         transmission = self._framer.create_transmission(frame, slot, message_ids, backoff_db)
         context.effects.transmission = transmission
+        uplink.reporter.note_sent_frame(body.origin.time_us)
         lease_end_us = self._clock.stored_us + CLOCK_LEASE_ROUNDS * grid.round_us
         if grid.get_start_us(slot) >= lease_end_us or self._budget.is_record_exact:
             self._store_clock_us = now_us

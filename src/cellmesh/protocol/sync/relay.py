@@ -113,7 +113,7 @@ class Relay:
         self.queue = GossipQueue(grid)
         self.acknowledgements = PendingAcknowledgements(state.store)
         self.grants = WindowGrants(grid)
-        self.coverage = Coverage(context.address, grid, state.store)
+        self.coverage = Coverage(context, grid, state.store)
         self.rows = RowSelector(context, grid, state, self.coverage)
 
     def has_backlog(self) -> bool:

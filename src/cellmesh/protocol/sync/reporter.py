@@ -1,5 +1,7 @@
 """Which row an owner reports, judged by the echoes of its earlier reports."""
 
+from collections import deque
+
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.context import SECOND_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
@@ -32,6 +34,7 @@ class Reporter:
         interval_us = HEARTBEAT_CYCLES * grid.cycle_us
         self._heartbeat_tick_count = round(interval_us / TICK_US + 0.5)
         self._echoed_tick = -1
+        self._sent_ticks: deque[int] = deque(maxlen=GONE_TIMEOUT_US // TICK_US)
         self._omitted_tick = -1  # Of the newest liveness set that has omitted this owner.
         self.has_many_repeaters = False  # Their turns may have no room for echoes.
         self._propagated_tick = -1  # The same, without the echoes that may not have left this area.
@@ -51,6 +54,10 @@ class Reporter:
         phase = self._grid.get_cycle(self._address, slot) + self._address // FULL_ROW_GROUP_SIZE
         self._is_full_row_due |= phase % self._full_row_cycle_count == 0 or self._is_full_row_lost
         self._is_full_row_lost, self._cycle_row_count = False, 0
+
+    def note_sent_frame(self, mesh_us: int) -> None:
+        if (tick := mesh_us // TICK_US) not in self._sent_ticks:
+            self._sent_ticks.append(tick)
 
     def note_relayed_rows(self, row_count: int) -> None:
         self._relayed_row_count += row_count
@@ -112,6 +119,9 @@ class Reporter:
 
     def note_evidence(self, tick: int, is_local: bool = False) -> None:
         """Take a relay's evidence of this owner. If `is_local`, the repeaters may lack it."""
+        if self.has_many_repeaters and self._sent_ticks and tick >= self._sent_ticks[0]:
+            # A set understates the evidence, whose source is a frame of that tick or a later one.
+            tick = next((each for each in self._sent_ticks if each >= tick), tick)
         self._echoed_tick = max(self._echoed_tick, tick)
         if not is_local:
             self._propagated_tick = max(self._propagated_tick, tick)

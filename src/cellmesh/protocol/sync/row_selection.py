@@ -40,6 +40,7 @@ AGEING_FACTOR = 0.5  # Applies over a cycle, by which time a row is about to be 
 MAX_FIRST_LIFETIME = 2.0  # The most that the age of a position adds to its lag when it is new.
 REQUESTED_LAG = 0.5
 ECHO_LAG = 0.3  # Of a repeated report. One send takes it to about `DUE_LAG`.
+ECHO_EXPOSURE = 0.3  # The owner has probably heard such a turn too.
 DUE_LAG = 0.03  # A fix has less after two exposures, and is then a mere repeat.
 MAX_OVERDUE_CYCLES = 4 * MAX_FULL_ROW_CYCLE_COUNT
 REPORT_JITTER_CYCLES = 0.4  # The shift of a lane, and the rounding to ticks.
@@ -74,6 +75,7 @@ class RowSelector:
         self._telemetry: list[Cell | None] = [None] * MAX_NODE_COUNT
         self._lifetimes = [1.0] * MAX_NODE_COUNT
         self._reported_us = [0] * MAX_NODE_COUNT
+        self.unechoed_addresses: set[int] = set()  # Each takes windows until it hears its row.
         self._returned_us = 0  # When a reader last booted, or returned from a long absence.
 
     def note_rows(
@@ -133,6 +135,8 @@ class RowSelector:
                 lags = self._lags[Form.HEARTBEAT if is_still else min(form, Form.FIX)]
                 lags[address] = max(lags[address], ECHO_LAG)
                 self._reported_us[address] = now_us
+            elif exposure >= ECHO_EXPOSURE and tick == self._ticks[address]:
+                self.unechoed_addresses.discard(address)
             heartbeat_lags[address] *= factor
             for each in range(Form.FIX, form + 1):
                 self._lags[each][address] *= factors[each][index] if factors else factor
@@ -156,6 +160,7 @@ class RowSelector:
         self._min_heartbeat_lags[: len(gains)] = (
             EXPIRY_RISK_WEIGHT * gains * (gains > HEARTBEAT_GAIN)
         )
+        self._min_heartbeat_lags[list(self.unechoed_addresses)] = MAX_LAG
 
     def count_overdue_owners(self) -> int:
         """Return of how many owners two reports or more have not been passed on."""
