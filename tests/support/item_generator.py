@@ -107,6 +107,9 @@ class ItemGenerator:
     def _draw_congestion(self):
         return frames.Congestion()
 
+    def _draw_call_marker(self):
+        return frames.CallMarker()
+
     def _draw_peer_marker(self):
         return frames.PeerMarker()
 

@@ -23,6 +23,7 @@ from cellmesh.protocol.sync.uplink import Uplink
 from cellmesh.protocol.wire.frames import (
     LIVENESS_STEP_US,
     Acknowledgement,
+    CallMarker,
     Confirmations,
     Congestion,
     Filter,
@@ -67,6 +68,9 @@ class FrameDispatcher:
     needs_review: bool = False  # A route calls for a new choice of the parent.
 
     def receive_items(self, frame: Frame, margin_db: float, now_us: int) -> None:
+        if frame.items and type(frame.items[0]) is CallMarker:
+            self._receive_calls(frame, now_us)
+            return
         reception = self._note_sender(frame, margin_db, now_us)
         # Any item may complete a shutdown notice from an earlier boot of the sender.
         sent_us = self._grid.get_start_us(frame.slot) - self._state.clock.offset_us
@@ -95,12 +99,23 @@ class FrameDispatcher:
             elif isinstance(item, MissingMessages):
                 self._uplink.note_request(frame.slot, now_us)
                 self._repair.receive_request(item, reception, now_us)
-            elif not isinstance(item, Congestion | PeerMarker):
+            elif not isinstance(item, Congestion | PeerMarker | CallMarker):
                 self._receive_beacon_item(item, frame, margin_db, now_us)
         if frame.origin.is_turn and self.relay is not None:
             self.relay.note_heard_turn(frame, reception.exposure)
         if not frame.origin.is_turn and self.is_sparse_relay():
             self._answer_hidden_relay(frame, now_us)
+
+    def _receive_calls(self, frame: Frame, now_us: int) -> None:
+        """A call frame's slot says nothing of its sender's role. A repeater's is an echo."""
+        sender = frame.origin.sender
+        sent_us = self._grid.get_start_us(frame.slot) - self._state.clock.offset_us
+        self._state.note_alive((sender,), sent_us, now_us)
+        origin = frame.origin._replace(is_turn=sender in self._grid.initial_colours)
+        reception = Reception(origin, 0, 0 if self.relay is None or origin.is_turn else 1)
+        for item in frame.items:
+            if isinstance(item, Update):
+                self._records.receive_update(item, reception, now_us)
 
     def _note_sender(self, frame: Frame, margin_db: float, now_us: int) -> Reception:
         neighbours, origin, sender = self._neighbours, frame.origin, frame.origin.sender
@@ -115,6 +130,7 @@ class FrameDispatcher:
             if self.relay is not None:
                 self._borrower.note_heard_turn(frame.slot)
             self._turns.note_heard_turn(frame.slot, sender)
+            self._uplink.window.calls.note_turn()
             if self._is_local_turn(sender):
                 self._uplink.voucher.note_neighbour(sender)
             else:

@@ -19,15 +19,14 @@ from cellmesh.protocol.sync.framing import Framer, OutgoingFrame
 from cellmesh.protocol.sync.liveness import Liveness
 from cellmesh.protocol.sync.offers import SETTLE_ROUNDS, Offers
 from cellmesh.protocol.sync.peers import PeerRepair
-from cellmesh.protocol.sync.queue import FRONT_EXPOSURE
 from cellmesh.protocol.sync.reception import RecordReceiver
-from cellmesh.protocol.sync.relay import Relay
+from cellmesh.protocol.sync.relay import Relay, create_update
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.uplink import Uplink
-from cellmesh.protocol.sync.urgency import URGENT_SLOT_COUNT
 from cellmesh.protocol.sync.window import BACKLOG_RECORD_COUNT, Window
 from cellmesh.protocol.wire.envelope import HIGH_SLOT_SIZE_BYTES
 from cellmesh.protocol.wire.frames import (
+    CallMarker,
     Congestion,
     PeerMarker,
     Reservation,
@@ -35,9 +34,7 @@ from cellmesh.protocol.wire.frames import (
 )
 
 MAX_LISTEN_LAPS = 4  # For a clock, by a node that receives frames which it cannot open.
-URGENT_RELAY_COUNT = 5  # If all relays in range were at the front, so many would send at once.
-FIRST_RELAY_PROBABILITY = 0.6  # In a storm, one or two relays capture a frame.
-OUT_OF_TURN_EXPOSURE = 0.25  # The turn's own senders drown such a frame at most nodes.
+CALL_REPORT_COUNT = 2  # The report slots that a call frame takes. They precede the window.
 BEACON_RELAY_COUNT = 1.5  # A node hears about this many beacons in a lap,
 MIN_BEACON_PROBABILITY = 0.1  # and one from each relay within a neighbour timeout.
 
@@ -48,8 +45,7 @@ class Activity(Enum):
     WINDOW = auto()
     TURN = auto()
     BORROWED_TURN = auto()
-    URGENT_REPORT = auto()  # It takes two report slots, which a storm of messages leaves alone.
-    URGENT_TURN = auto()  # Out of turn.
+    CALL = auto()  # Urgent records, in any slot.
     ADVERTISEMENT = auto()
     ANNOUNCEMENT = auto()  # Of the network key, in a window.
     PEER_FRAME = auto()
@@ -139,12 +135,8 @@ class Gossip:
             slots[Activity.TURN] = self._turns.find_turn(first_slot, now_us)
         if Activity.BORROWED_TURN not in slots and self._may_borrow(now_us):
             slots[Activity.BORROWED_TURN] = grid.find_slot(SlotKind.TURN, first_slot)
-        if Activity.URGENT_REPORT not in slots and self._needs_urgent_report(now_us):
-            slots[Activity.URGENT_REPORT] = (
-                grid.find_slot(SlotKind.WINDOW, first_slot + URGENT_SLOT_COUNT) - URGENT_SLOT_COUNT
-            )
-        if Activity.URGENT_TURN not in slots and self._needs_urgent_turn():
-            slots[Activity.URGENT_TURN] = grid.find_slot(SlotKind.TURN, first_slot)
+        if self._window.calls.has_calls() and Activity.CALL not in slots:
+            slots[Activity.CALL] = self._find_call_slot(first_slot)
         if now_us >= self._announcer.window_due_us and Activity.ANNOUNCEMENT not in slots:
             slots[Activity.ANNOUNCEMENT] = grid.find_slot(SlotKind.WINDOW, first_slot)
         # On another clock, a relay's turns may always collide with its neighbours' turns.
@@ -164,7 +156,7 @@ class Gossip:
 
     def handle_timer(self, now_us: int) -> None:
         grid, mesh_us = self.grid, now_us + self._clock.offset_us
-        for activity, slot in list(self._slots.items()):
+        for activity, slot in sorted(self._slots.items(), key=lambda x: x[0] is not Activity.CALL):
             if grid.get_start_us(slot) <= mesh_us:
                 del self._slots[activity]
                 if slot > self._last_slot and mesh_us <= grid.get_deadline_us(slot):
@@ -318,27 +310,22 @@ class Gossip:
             frame = self._framer.create_frame(slot, has_clock=True)
         elif activity in (Activity.REPORT, Activity.EXTRA_REPORT):
             frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
-        elif activity is Activity.URGENT_REPORT:
-            frame = self._framer.create_frame(slot, False, slot_count := URGENT_SLOT_COUNT)
-            if not self._window.add_calls(frame.body, now_us):
-                return
+        elif activity is Activity.CALL:
+            slot_count = CALL_REPORT_COUNT if grid.get_kind(slot) is SlotKind.REPORT else 1
+            frame = self._build_call(slot, slot_count, now_us)
         elif activity is Activity.PEER_FRAME:
             frame = self._framer.create_frame(slot, False, slot_count := grid.report_count + 1)
             is_free = min(self._slots.values(), default=0) >= slot + slot_count
+            is_free &= not self._is_window_reserved(slot + grid.report_count, now_us)
             if not (
                 is_free
                 and self._budget.has_reserve(now_us)
                 and self._peers.fill_frame(frame.body, now_us)
             ):
                 return
-        elif activity is Activity.URGENT_TURN:
-            probability = URGENT_RELAY_COUNT / (1 + self._offers.relay_count)
-            if self.relay and self.relay.queue.get_urgent_exposure() in (0, OUT_OF_TURN_EXPOSURE):
-                probability = FIRST_RELAY_PROBABILITY
-            if self.relay and self._needs_urgent_turn() and context.rng.random() < probability:
-                frame = self._framer.create_frame(slot)
-                self.relay.add_urgent_records(frame.body, now_us, OUT_OF_TURN_EXPOSURE)
         elif activity is Activity.WINDOW:
+            if self._is_window_reserved(slot, now_us):
+                return
             frame = self._build_window(slot, now_us)
             if frame is None:
                 self._sense_us = now_us + airtime_us[0] // 2
@@ -353,6 +340,7 @@ class Gossip:
         if grid.get_kind(slot) is not SlotKind.REPORT:
             self._has_free_window = body.origin.is_turn and not context.is_repeater
         message_ids = self._fragmenter.list_message_ids(body.items)
+        self._window.calls.note_sent_items(body.items)
         is_shared = activity is Activity.REPORT and Route not in map(type, body.items)
         backoff_db = self._backbone.compute_backoff_db(now_us) if is_shared else 0
         if activity is Activity.PEER_FRAME:
@@ -467,21 +455,39 @@ class Gossip:
             and self._budget.has_reserve(now_us)
         )
 
-    def _needs_urgent_report(self, now_us: int) -> bool:
-        return (
-            self.relay is None
-            and self._window.calls.has_call()
-            and now_us < self._dispatcher.turn_us + ABSENCE_LAPS * self.grid.turn_interval_us
-            and self._budget.has_reserve(now_us)
-        )
+    def _find_call_slot(self, first_slot: int) -> int:
+        grid = self.grid
+        window = grid.find_slot(SlotKind.WINDOW, first_slot + CALL_REPORT_COUNT)
+        kinds = (SlotKind.WINDOW, SlotKind.TURN)
+        return min(window - CALL_REPORT_COUNT, *(grid.find_slot(x, first_slot) for x in kinds))
 
-    def _needs_urgent_turn(self) -> bool:
-        """A relay on a single path borrows turns and uses windows for any message."""
-        relay = self.relay
-        return (
-            relay is not None
-            and self._liveness.has_many_repeaters
-            and relay.queue.get_urgent_exposure() < FRONT_EXPOSURE
+    def _build_call(self, slot: int, slot_count: int, now_us: int) -> OutgoingFrame | None:
+        """A relay on a single path borrows turns and uses windows for any message instead."""
+        records = self._window.calls.draw_records(self.grid.get_kind(slot), now_us)
+        if self._context.is_repeater:
+            may_send = self._liveness.has_many_repeaters
+        else:
+            absence_us = ABSENCE_LAPS * self.grid.turn_interval_us
+            may_send = now_us < self._dispatcher.turn_us + absence_us
+            may_send &= self.relay is None or self._backbone.hears_repeater
+        is_free = slot != self._slots.get(Activity.TURN) and self._budget.has_reserve(now_us)
+        if not (records and may_send and is_free):
+            return None
+        frame = self._framer.create_frame(slot, False, slot_count)
+        frame.body.add_item(CallMarker())
+        added_keys = set()
+        for record in records:  # A header is needless after its message.
+            update = create_update(self._state, record)
+            if record.key not in added_keys and frame.body.add_item(update):
+                added_keys.add(record.key)
+        return frame if records[0].key in added_keys else None
+
+    def _is_window_reserved(self, slot: int, now_us: int) -> bool:
+        """A shutdown notice cannot wait, and a relay's window extends a single path."""
+        return self._window.calls.is_window_reserved(now_us) and not (
+            self._state.is_ended
+            or self._dispatcher.is_sparse_relay()
+            or self._window.backoff.has_grant(slot)
         )
 
     def _build_window(self, slot: int, now_us: int) -> OutgoingFrame | None:

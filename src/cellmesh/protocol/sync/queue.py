@@ -5,7 +5,6 @@ overheard one. A pushed item is due until its exposure reaches a limit. An answe
 has had as much exposure as the request demanded.
 """
 
-import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
@@ -15,7 +14,7 @@ from cellmesh.protocol.sync.direction import Heading
 
 PATH_SEND_COUNT = 14
 MIN_PATH_RETRY_COUNT = 2
-URGENT_EXPOSURE = 6.0  # Twice the limit of a message.
+URGENT_EXPOSURE = 10.0  # About six rounds of turns. A weak reader gets one turn in four.
 FRONT_EXPOSURE = 0.7  # Below this, no near relay has sent the record, so its spread ends here.
 ASTRAY_SHARE = 0.5  # Of its limit, for a message that only fills the stores of other relays.
 FRESH_ROUNDS = 20  # A pushed record that is younger than this goes before the answers.
@@ -143,11 +142,6 @@ class GossipQueue:
             and isinstance(item.record, Message)
             and self._is_lacked_by_peer(item)
         ]
-
-    def get_urgent_exposure(self) -> float:
-        """Return the least exposure of an urgent item, or infinity."""
-        exposures = (item.exposure for item in self._items.values() if item.is_urgent)
-        return min(exposures, default=math.inf)
 
     def has_urgent_successor(self, record: Record) -> bool:
         return isinstance(record, Message) and any(

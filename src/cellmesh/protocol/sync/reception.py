@@ -14,7 +14,6 @@ from cellmesh.protocol.core.records import (
     Receipt,
     Record,
     is_end,
-    is_urgent,
 )
 from cellmesh.protocol.sync.acknowledgements import list_acknowledged_records
 from cellmesh.protocol.sync.fragments import Fragmenter
@@ -61,6 +60,7 @@ class RecordReceiver:
             self._note_echo(record, reception, now_us)
         is_new = state.merge_record(record, created_us, now_us)
         self.spread_changes(now_us)
+        self._uplink.window.calls.note_copy(record, reception)
         if relay is not None:
             relay.queue.note_heard_record(record, exposure, origin.sender)
             relay.acknowledgements.add_exposure(record, exposure * is_whole)
@@ -71,8 +71,6 @@ class RecordReceiver:
         if demand and not is_new:
             self._correct_sender(record, demand, now_us)
         if is_new and not origin.is_turn and not self._context.is_repeater:
-            if is_urgent(record) and record.owner == origin.sender:
-                self._uplink.window.calls.note_overheard_call(record, now_us)
             # A radio's turn is weak, and few relays may all have missed the frame.
             is_sparse = self._offers.relay_count < MAX_SPARSE_COUNT
             if relay is not None or is_sparse or is_end(record):
@@ -100,6 +98,8 @@ class RecordReceiver:
             self._repair.note_change(old, new, now_us)
             if old is not None:
                 self._offers.remove_record(old.key)
+            if new is not None:
+                self._uplink.window.calls.note_record(new, now_us)
             if self.relay is None:
                 if new is not None and new.key in self._state.unacknowledged:
                     self._uplink.note_own_record(new, now_us)

@@ -201,7 +201,9 @@ class Relay:
                 queue.push_record(each, URGENT_EXPOSURE, now_us, now_us, has_priority=True)
             limit = URGENT_EXPOSURE
         # An earlier message may arrive after the urgent one, whose readers then wait for it.
-        has_priority = is_urgent(record) or queue.has_urgent_successor(record)
+        if has_priority := queue.has_urgent_successor(record):
+            limit = URGENT_EXPOSURE
+        has_priority |= is_urgent(record)
         item = queue.push_record(record, limit, created_us, now_us, has_priority)
         item.heading = create_heading(self._context, store, self.coverage, record)
 
@@ -223,13 +225,9 @@ class Relay:
                 self._own_queued_us[key] = now_us
                 self.queue.request_record(record, 1, now_us)
 
-    def add_urgent_records(self, body: FrameBody, now_us: int, exposure: float = 1) -> None:
-        """`exposure` is what a send in `body` counts."""
+    def add_urgent_records(self, body: FrameBody, now_us: int) -> None:
         items = [item for item in chain(*self.queue.list_due_items(now_us)) if item.is_urgent]
-        previous_exposures = [item.exposure for item in items]
         self._add_items(body, items, 0)
-        for item, previous in zip(items, previous_exposures, strict=True):
-            item.exposure = previous + (item.exposure - previous) * exposure
 
     def fill_turn(self, body: FrameBody, slot: int, has_spare_airtime: bool, now_us: int) -> None:
         """Call `add_urgent_records` first."""
@@ -397,11 +395,11 @@ class Relay:
             return
         if not (purpose or self.queue.has_parallel_paths()):
             return
-        ring = self._state.store.rings[message.owner]
+        ring, rng = self._state.store.rings[message.owner], self._context.rng
         link = next(iter(message.links), None)
         for _ in range(MAX_HEADER_COUNT):
             # A reader hears a pushed message several times, and mostly lacks only the last header.
-            if not purpose and self._context.rng.random() > PUSHED_HEADER_SHARE:
+            if not (purpose or message.is_urgent) and rng.random() > PUSHED_HEADER_SHARE:
                 return
             if link not in ring or ring[link].recipient == message.recipient:
                 return

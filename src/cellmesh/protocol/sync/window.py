@@ -72,7 +72,6 @@ class Window:
 
     def note_echo(self, record: Record, now_us: int) -> bool:
         """Take proof that a relay holds `record`; return whether that is this node's success."""
-        self.calls.note_echo(record)
         is_offered = self._offers.note_echo(record, now_us)
         is_pending = self._state.unacknowledged.get(record.key) == record
         if not (is_offered or is_pending):
@@ -142,16 +141,6 @@ class Window:
                 blocked_owners.add(record.owner)
             if not index:
                 self._is_record_displaced = has_prefix and is_whole is None
-
-    def add_calls(self, body: FrameBody, now_us: int) -> bool:
-        """Fill a frame of the urgent report slots; return whether to send it."""
-        # After two rounds, the sender leaves every second one to its carriers.
-        share = 0.5 if self.calls.attempt_count >= 2 else 1
-        if self._context.rng.random() < share * self.calls.get_probability():
-            self.add_records(body, now_us)
-        for record in () if body.items else self.calls.draw_carried_records(now_us):
-            body.add_item(create_update(self._state, record))
-        return bool(body.items)
 
     def _iterate_pending_times_us(self, now_us: int) -> Iterator[int]:
         """Yield since when each record that needs a window waits. The others fit into reports."""

@@ -15,6 +15,7 @@ from cellmesh.protocol.wire.frames import (
     FINGERPRINT_BITS,
     SENDER_CHECK_BITS,
     Acknowledgement,
+    CallMarker,
     Claim,
     Confirmations,
     Congestion,
@@ -65,6 +66,7 @@ PURPOSES: dict[type, Purpose] = {
     Confirmations: Purpose.MESSAGES,
     Congestion: Purpose.SCHEDULING,
     PeerMarker: Purpose.REPAIR,
+    CallMarker: Purpose.MESSAGES,
 }
 ITEM_TYPES = tuple(PURPOSES)
 AGE_UNIT_US = 4 * SECOND_US  # Times are rounded down to multiples, so hops add no further error.
@@ -198,7 +200,7 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
         elif item_type is Reservation:
             address = reader.read_bits(ADDRESS_BITS) if origin.is_turn else origin.sender
             items.append(Reservation(address))
-        elif item_type in (Congestion, PeerMarker):
+        elif item_type in (Congestion, PeerMarker, CallMarker):
             items.append(item_type())
         elif item_type is Confirmations:
             items.append(read_confirmations(reader, origin))

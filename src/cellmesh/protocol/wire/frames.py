@@ -70,6 +70,11 @@ class PeerMarker:
     """The first item of a frame at low power, whose requests are only for the radios nearby."""
 
 
+@dataclass(frozen=True)
+class CallMarker:
+    """The first item of a frame with urgent records, which any node may send in any slot."""
+
+
 class Summary(NamedTuple):
     """A salted hash of the sender's records in each of some adjacent ranges of a topic's keys.
 
@@ -145,6 +150,7 @@ Item = (
     | Reservation
     | Congestion
     | PeerMarker
+    | CallMarker
     | Summary
     | Filter
     | MissingMessages
