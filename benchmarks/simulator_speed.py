@@ -22,10 +22,9 @@ MEMORY_SAMPLE_INTERVAL_S = 10
 PROGRAM = "from cellmesh.cli.main import main; main()"
 # In-process, nodes that receive the same frame share its decryption and decoding.
 CACHE_REMOVAL = """
-from cellmesh.protocol.sync import framing
-from cellmesh.protocol.wire import envelope
+from cellmesh.protocol.sync import frame_keys, framing
 framing.decode_items = framing.decode_items.__wrapped__
-envelope.decrypt_with_nonce = envelope.decrypt_with_nonce.__wrapped__
+frame_keys.open_frame = frame_keys.open_frame.__wrapped__
 """
 
 

@@ -1,8 +1,10 @@
 """What a node asks its host to persist, report and transmit."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from enum import StrEnum
+
+import msgspec
 
 from cellmesh.protocol.values import CellCopy, MessageId
 
@@ -27,8 +29,7 @@ class Transmission:
     row_owners: tuple[int, ...] = ()  # Off-air: the owners whose cells are carried.
 
 
-@dataclass(frozen=True, slots=True)
-class StoreRecord:
+class StoreRecord(msgspec.Struct, frozen=True, gc=False):
     """A key-value write. A `value` of None deletes the key.
 
     `subject` names the message body or the node's own cell version that the record holds or
@@ -197,8 +198,7 @@ Event = (
 )
 
 
-@dataclass(slots=True)
-class Effects:
+class Effects(msgspec.Struct):
     """The host applies these in order.
 
     1. It syncs `records`, and the inbox entries among `events`, in one transaction. The node
@@ -207,10 +207,14 @@ class Effects:
     3. It starts `transmission` or carrier sense. A node requests neither while one is running.
     """
 
-    records: list[StoreRecord] = field(default_factory=list)
-    held_copies: list[CellCopy] = field(default_factory=list)  # Held, but not yet readable.
-    shown_copies: list[CellCopy] = field(default_factory=list)  # Other owners', now readable.
-    events: list[Event] = field(default_factory=list)
+    records: list[StoreRecord] = msgspec.field(default_factory=list)
+    held_copies: list[CellCopy] = msgspec.field(default_factory=list)  # Held, but not yet readable.
+    shown_copies: list[CellCopy] = msgspec.field(
+        default_factory=list
+    )  # Other owners', now readable.
+    events: list[Event] = msgspec.field(default_factory=list)
     transmission: Transmission | None = None
     sense_carrier: bool = False
-    changed_owners: list[int] = field(default_factory=list)  # Views that changed in another way.
+    changed_owners: list[int] = msgspec.field(
+        default_factory=list
+    )  # Views that changed in another way.

@@ -50,6 +50,8 @@ class SlotKind(Enum):
     WINDOW = auto()
     TURN = auto()
 
+    __hash__ = object.__hash__  # That of `Enum` is a Python function.
+
 
 class SlotGrid:
     def __init__(self, network: Network) -> None:
@@ -104,6 +106,7 @@ class SlotGrid:
         # A node can sync what it received in one slot and still send in the next.
         guard_us = radio.turnaround_us + SYNC_DURATION_US + CLOCK_ERROR_US
         durations_us = [airtimes_us[kind] + guard_us for kind in self._kinds]
+        self._slot_count = len(self._kinds)  # In a round.
         self._offsets_us = list(accumulate(durations_us[:-1], initial=0))
         self.round_us: int = sum(durations_us)
         self.lap_us: int = self.round_us * self.colour_count // turn_count
@@ -115,7 +118,7 @@ class SlotGrid:
         }
 
     def get_kind(self, slot: int) -> SlotKind:
-        return self._kinds[slot % len(self._kinds)]
+        return self._kinds[slot % self._slot_count]
 
     def get_size_bytes(self, slot: int, slot_count: int = 1) -> int:
         """Return the size of a frame that takes `slot_count` slots from `slot`."""
@@ -124,8 +127,7 @@ class SlotGrid:
         return self._radio.get_max_size_bytes(lead_us + self.airtimes_us[self.get_kind(last_slot)])
 
     def get_start_us(self, slot: int) -> int:
-        round_number, index = divmod(slot, len(self._kinds))
-        return round_number * self.round_us + self._offsets_us[index]
+        return slot // self._slot_count * self.round_us + self._offsets_us[slot % self._slot_count]
 
     def get_deadline_us(self, slot: int) -> int:
         """Return the last time at which a transmission for `slot` may be requested."""

@@ -102,8 +102,9 @@ class GapPolicy:
     def list_missing_messages(self, sender: int, needs_all: bool) -> list[MissingMessages]:
         """Return what the messages for this reader wait for, or with `needs_all`, any message."""
         inbox, ring = self._inbox, self._store.rings.get(sender, {})
-        blocked = inbox.blocked_messages.get(sender, [])
-        max_number = max((each.number for each in blocked), default=0)
+        if not (blocked := inbox.blocked_messages.get(sender)):
+            return []
+        max_number = max(each.number for each in blocked)
         links: set[Link] = set()
         holes = inbox.list_holes(list(filter(inbox.is_addressed, blocked)))
         if needs_all:

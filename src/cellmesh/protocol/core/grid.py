@@ -1,6 +1,7 @@
 """The position grid: a sinusoidal projection about the network's reference point."""
 
 import math
+from functools import lru_cache
 
 from cellmesh.protocol.provisioning import Network
 
@@ -18,12 +19,14 @@ def get_cell_size_m(network: Network) -> float:
     return max(network.position_tolerance_m, MIN_CELL_SIZE_M)
 
 
+@lru_cache(maxsize=4)
 def _get_step_degrees(network: Network) -> float:
     return get_cell_size_m(network) / METRES_PER_DEGREE
 
 
 def _get_longitude_scale(latitude: float) -> float:
-    return max(math.cos(math.radians(latitude)), MIN_LONGITUDE_SCALE)
+    scale = math.cos(math.radians(latitude))
+    return scale if scale > MIN_LONGITUDE_SCALE else MIN_LONGITUDE_SCALE
 
 
 def _wrap_longitude(longitude: float) -> float:
@@ -31,7 +34,8 @@ def _wrap_longitude(longitude: float) -> float:
 
 
 def _get_latitude(network: Network, north: int) -> float:
-    return min(max(network.reference_latitude + north * _get_step_degrees(network), -90), 90)
+    latitude = network.reference_latitude + north * _get_step_degrees(network)
+    return latitude if -90 <= latitude <= 90 else math.copysign(90, latitude)
 
 
 def quantize_position(network: Network, latitude: float, longitude: float) -> GridPoint:

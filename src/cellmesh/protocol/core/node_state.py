@@ -271,8 +271,9 @@ class NodeState:
 
     def merge_rows(self, rows: Sequence[Row], now_us: int) -> list[Row]:
         """Return the rows of other owners that have a new cell, or a later proof of their cells."""
+        own_address = self._context.address
         for row in rows:
-            if row.address == self._context.address:
+            if row.address == own_address:
                 for cell in filter(None, (row.position, row.telemetry)):
                     self._owner.merge_cell(cell, now_us)
                 if self.is_ended:

@@ -25,7 +25,7 @@ from cellmesh.protocol.core.records import (
     is_newer_cell,
     list_last_cells,
 )
-from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row, build_row
+from cellmesh.protocol.core.rows import FULL_FORM, TICK_MS, TICK_US, Form, Row, build_row
 from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.effects import GoneWithdrawn, OwnerGone
 from cellmesh.protocol.interface import CellView, OwnerState, OwnerView
@@ -132,12 +132,13 @@ class Presence:
         heard_us, position_proofs_us = self.heard_us, self._proofs_us[POSITION]
         positions, vouched_masks = store.cells[POSITION], self._vouched_masks
         new_rows, new_cells, last_rows = [], [], self._last_rows
-        self.disowned_cells, full_form = [], Form.FULL
+        self.disowned_cells, is_settled = [], now_us > self.jumped_us + self.catch_up_us
         for row in rows:
-            if row == last_rows[row[0]] or row[0] == own_address:
+            address = row.address
+            if row == last_rows[address] or address == own_address:
                 continue
-            address, form, tick, position, telemetry, text_hash, undated_kinds = row
-            last_rows[address] = row if now_us > self.jumped_us + self.catch_up_us else None
+            _, form, tick, position, telemetry, text_hash, undated_kinds = row
+            last_rows[address] = row if is_settled else None
             time_us = tick * TICK_US - offset_us
             if time_us > heard_us[address]:
                 self._set_evidence(address, time_us, now_us)
@@ -154,7 +155,8 @@ class Presence:
                 if kind in undated_kinds:
                     written_us = DISTANT_PAST_US
                 if cell == held:
-                    store.note_created(cell, written_us)
+                    if written_us > store.written_us[kind][address]:
+                        store.note_created(cell, written_us)
                 elif self._is_replacement(cell, time_us, now_us):
                     self._set_cell(cell, written_us, now_us)
                     new_cells.append(cell)
@@ -163,7 +165,7 @@ class Presence:
                     is_new = True
                 elif held is not None and cell.stamp < held.stamp < tick * TICK_MS:
                     self.disowned_cells.append(held)
-            if form is full_form:
+            if form is FULL_FORM:
                 if position is None or telemetry is None:
                     self._note_absent_cells(row)
                 is_new |= self._prove_full_row(address, position, telemetry, text_hash, time_us)
@@ -290,7 +292,7 @@ class Presence:
 
     def _set_cell(self, cell: Cell, written_us: int, now_us: int) -> None:
         """The caller stores `cell` in the same sync, so that no shown version is lost."""
-        address, kind = cell[:2]
+        address, kind = cell.owner, cell.kind
         if kind != END:
             if (held := self._store.cells[kind][address]) is None:
                 self._revoke_absence_proof(cell)
@@ -329,11 +331,12 @@ class Presence:
         The owner then had that as its newest after the write of `cell`, and their stamps may be on
         different clocks. The owner chooses between them, and a later proof shows its choice.
         """
-        address, kind = cell[:2]
-        offset_us, proof_us = self._clock.offset_us, self._proofs_us[kind][address]
-        time_us = max(cell.stamp * MILLISECOND_US - offset_us, written_us) + WALL_MARGIN_US
+        address, kind, offset_us = cell.owner, cell.kind, self._clock.offset_us
+        stamp_us = cell.stamp * MILLISECOND_US - offset_us
+        time_us = (stamp_us if stamp_us > written_us else written_us) + WALL_MARGIN_US
         if time_us >= self._received_us[kind][address]:
             return
+        proof_us = self._proofs_us[kind][address]
         if kind in ROW_KINDS:
             proof_us -= (proof_us + offset_us) % TICK_US  # As stamps of that kind are rounded.
         elif self._has_texts(address, self._text_hashes[address]):
@@ -371,7 +374,8 @@ class Presence:
 
     def _get_silence_start_us(self, address: int) -> int:
         """A restarted node may have heard the owner just before it stopped."""
-        return max(self.heard_us[address], self._silences_us.get(address, 0))
+        heard_us, start_us = self.heard_us[address], self._silences_us.get(address, 0)
+        return heard_us if heard_us > start_us else start_us  # `max` takes five times as long.
 
     def _get_end(self, address: int) -> Cell | None:
         """Return the owner's end, unless a later stamp or later evidence proves a later boot."""
@@ -422,7 +426,8 @@ class Presence:
                 self._set_gone(address, False)
             if self._vouched_masks[address] != ALL_KINDS_MASK:
                 self._show_proven_cells(address, end is not None, now_us)
-            deadline_us = min(deadline_us, self._get_silence_start_us(address) + GONE_TIMEOUT_US)
+            if (timeout_us := self._get_silence_start_us(address) + GONE_TIMEOUT_US) < deadline_us:
+                deadline_us = timeout_us
         if now_us >= deadline_us or not is_live:
             self._is_live[address] = False
         if now_us >= deadline_us:
@@ -449,8 +454,9 @@ class Presence:
             proof_us = proofs_us[kind][address]
             if text_mask >> kind & 1:
                 proof_us = max(proof_us, proofs_us[TELEMETRY][address])
-            if proof_us < max(since_us, self._min_proofs_us.get((address, kind), since_us)):
-                self._vouched_masks[address] &= ~(1 << kind)
+            if proof_us < since_us or proof_us < self._min_proofs_us.get((address, kind), since_us):
+                if text_mask:
+                    self._vouched_masks[address] &= ~(1 << kind)
             else:
                 self._vouched_masks[address] |= 1 << kind
                 if cell := self._store.cells[kind][address]:

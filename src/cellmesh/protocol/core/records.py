@@ -208,4 +208,5 @@ def create_copy(network: Network, cell: Cell) -> CellCopy:
         epoch, sequence = CONVERTED_EPOCH, stamp + CONVERTED_STAMP_OFFSET
     else:
         epoch, sequence = stamp // SECOND_MS, stamp % SECOND_MS << 32 | cell.order[1]
-    return CellCopy(owner, kind, epoch, epoch % (1 << SESSION_ID_BITS), sequence, value)
+    fields = (owner, kind, epoch, epoch % (1 << SESSION_ID_BITS), sequence, value)
+    return tuple.__new__(CellCopy, fields)  # The constructor takes twice as long.

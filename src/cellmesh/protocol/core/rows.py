@@ -19,6 +19,12 @@ class Form(IntEnum):
     FULL = 2  # The position, the telemetry and the hash of the text cells.
 
 
+# In Python 3.11, `Form.FIX` takes 0.1 µs, `Form(1)` 0.4 µs, and a named tuple's constructor twice
+# as long as `create_tuple`.
+HEARTBEAT_FORM, FIX_FORM, FULL_FORM = FORMS = tuple(Form)
+create_tuple = tuple.__new__
+
+
 class Row(NamedTuple):
     """The owner ran at or after the start of `tick`, and had no newer cell of `form` before it."""
 
@@ -41,16 +47,17 @@ def build_row(
     text_hash: int,
 ) -> Row:
     """`created_us` bounds the mesh times of the writes of `cells`, the position and telemetry."""
-    position, telemetry = cells if form is Form.FULL else (cells[0], None)
-    if form is Form.HEARTBEAT or (form is Form.FIX and position is None):
-        return Row(address, Form.HEARTBEAT, tick)
+    position, telemetry = cells if form is FULL_FORM else (cells[0], None)
+    if form is HEARTBEAT_FORM or (form is FIX_FORM and position is None):
+        return create_tuple(Row, (address, HEARTBEAT_FORM, tick, None, None, 0, ()))
     undated_kinds: tuple[int, ...] = ()
     if position is not None and created_us[0] // TICK_US < position.stamp // TICK_MS:
         undated_kinds = (POSITION,)
     if telemetry is not None and created_us[1] // TICK_US < telemetry.stamp // TICK_MS:
         undated_kinds += (TELEMETRY,)
-    if form is Form.FULL:
-        return Row(address, form, tick, position, telemetry, text_hash, undated_kinds)
+    if form is FULL_FORM:
+        fields = (address, form, tick, position, telemetry, text_hash, undated_kinds)
+        return create_tuple(Row, fields)
     if position is not None and not undated_kinds and position.stamp // TICK_MS == tick - 1:
         tick -= 1  # The tick of the write has the shortest code.
-    return Row(address, form, tick, position, None, 0, undated_kinds)
+    return create_tuple(Row, (address, form, tick, position, None, 0, undated_kinds))

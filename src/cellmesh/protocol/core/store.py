@@ -107,10 +107,12 @@ class RecordStore:
 
     def set_cell(self, cell: Cell, written_us: int) -> None:
         """Replace the held version. The caller has compared them."""
-        owner, kind = cell[:2]
-        if kind not in ROW_KINDS:
+        owner, kind = cell.owner, cell.kind
+        if kind in ROW_KINDS:
+            self.cells[kind][owner] = cell
+        else:
             self.changes.append((self.cells[kind][owner], cell))
-        self.load_cell(cell)
+            self.load_cell(cell)
         self.written_us[kind][owner] = written_us
 
     def load_cell(self, cell: Cell) -> None:
@@ -132,7 +134,8 @@ class RecordStore:
             for index in range(1, self._row_log_size):
                 context.store_record(f"{ROW_LOG_KEY_PREFIX}{index}", None)
             held = chain.from_iterable(iterate_column(self.cells[kind]) for kind in ROW_KINDS)
-            cells, self._row_log_size = [each for each in held if each.owner != context.address], 0
+            own_address = context.address
+            cells, self._row_log_size = [each for each in held if each.owner != own_address], 0
         context.store_record(f"{ROW_LOG_KEY_PREFIX}{self._row_log_size}", cells)
         self._row_log_size += 1
 

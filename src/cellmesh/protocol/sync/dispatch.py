@@ -42,8 +42,8 @@ DEPENDENT_EXPOSURE = 0.01  # Of a repeater's turn, at a radio whose child hears 
 FULL_DEMAND_MARGIN_DB = 25  # A relay that hears a radio this well answers it whatever others do.
 
 
-def _has_cell(item: Item, kind: int) -> bool:
-    return isinstance(item, Update) and isinstance(item.content, Cell) and item.content.kind == kind
+def _is_not_fork(item: Item) -> bool:
+    return not (type(item) is Update and type(item.content) is Cell and item.content.kind == FORK)
 
 
 @dataclass
@@ -72,7 +72,7 @@ class FrameDispatcher:
         sent_us = self._grid.get_start_us(frame.slot) - self._state.clock.offset_us
         self._state.note_alive((frame.origin.sender,), sent_us, now_us)
         # A reset notice precedes the message that has revealed the fork.
-        for item in sorted(frame.items, key=lambda each: not _has_cell(each, FORK)):
+        for item in sorted(frame.items, key=_is_not_fork):
             if isinstance(item, Rows):
                 self._receive_rows(item.rows, frame, reception, now_us)
             elif isinstance(item, Update):
@@ -220,8 +220,9 @@ class FrameDispatcher:
                 for cell in filter(None, (row.position, row.telemetry)):
                     if cell == state.store.cells[cell.kind][cell.owner]:
                         self._offers.note_echo(cell, now_us)
+        own_address = self._context.address
         for row in rows:
-            if row.address == self._context.address and origin.is_turn:
+            if row.address == own_address and origin.is_turn:
                 self._uplink.reporter.note_echo(row, is_local)
                 for cell in filter(None, (row.position, row.telemetry)):
                     state.note_held_elsewhere(cell)

@@ -55,6 +55,8 @@ class Activity(Enum):
     PEER_FRAME = auto()
     CLOCK_TURN = auto()  # An empty frame with the clock. It does not make its sender a relay.
 
+    __hash__ = object.__hash__  # That of `Enum` is a Python function.
+
 
 class Gossip:
     def __init__(self, context: NodeContext, state: NodeState) -> None:

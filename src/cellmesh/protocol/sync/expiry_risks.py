@@ -4,7 +4,9 @@ A risk grows exponentially with the age of the readers' evidence. Evidence in a 
 overheard, lowers it for the share of the readers that the turn is taken to reach.
 """
 
+import math
 from collections.abc import Iterable
+from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -40,14 +42,16 @@ class ExpiryRisks:
     def note_turn(self, items: Iterable[Item], exposure: float, mesh_us: int) -> None:
         self._advance_to(mesh_us // LIVENESS_STEP_US)
         steps = np.full(MAX_NODE_COUNT, -np.inf)
+        step_items: Any = steps.data  # One item costs less through a memoryview.
         for item in items:
             if isinstance(item, LivenessSet):
                 steps[item.span.start : item.span.stop] = item.step
                 for address, lag in item.exceptions:
-                    steps[address] -= lag or np.inf
+                    step_items[address] -= lag or math.inf
             elif isinstance(item, Rows):
-                for address, _, tick, *_ in item.rows:
-                    steps[address] = max(steps[address], tick * TICK_US / LIVENESS_STEP_US)
+                for row in item.rows:
+                    if (step := row.tick * TICK_US / LIVENESS_STEP_US) > step_items[row.address]:
+                        step_items[row.address] = step
         addresses = np.flatnonzero(steps > self._step - MAX_AGE_STEPS)
         gains = self._risks[:, addresses] - _compute_risks(self._step - steps[addresses])
         self._risks[:, addresses] -= np.maximum(0, gains) * (1 - MISS_SHARE**exposure)

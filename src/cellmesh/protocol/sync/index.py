@@ -79,9 +79,11 @@ def compute_range_hash(digest: int, salt: int) -> int:
 
 def compute_filter_bits(entry: IndexEntry, size_bits: int, salt: int) -> int:
     value = _mix_bits(entry.fingerprint, salt)
-    return reduce(
-        int.__or__, (1 << (value >> 21 * index) % size_bits for index in range(FILTER_HASH_COUNT))
-    )
+    bits = 0
+    for _ in range(FILTER_HASH_COUNT):
+        bits |= 1 << value % size_bits
+        value >>= 21
+    return bits
 
 
 def choose_bound(low: int, high: int) -> int:

@@ -128,22 +128,20 @@ class Repair:
 
     def get_due_us(self, is_mail_only: bool = False) -> int:
         """Return when the next request is due."""
-        due_us = min(self._requests_due_us.values(), default=(NEVER_US,))[0]
+        due_us = min(self._requests_due_us.values())[0] if self._requests_due_us else NEVER_US
         for topic, topic_us in self._topics_due_us.items():
             if topic_us < due_us and (topic >= 0 or not is_mail_only):
                 due_us = topic_us
-        return max(due_us, self.held_until_us)
+        return due_us if due_us > self.held_until_us else self.held_until_us
 
     def receive_summary(self, item: Summary, reception: Reception, now_us: int) -> None:
         if self.is_relay:
             self.summarizer.note_heard_summary(item, reception.exposure, now_us)
         range_count = len(item.bounds) - 1
+        # A relay finds all its differences in the topic of all records.
+        shared_topics = (ALL_TOPIC if self.is_relay else CELLS_TOPIC, *ROW_TOPICS)
         for index, topic in enumerate(item.topics):
-            # A relay finds all its differences in the topic of all records.
-            if (
-                topic in ((ALL_TOPIC, *ROW_TOPICS) if self.is_relay else (CELLS_TOPIC, *ROW_TOPICS))
-                or topic in self._own_topics
-            ):
+            if topic in shared_topics or topic in self._own_topics:
                 hashes = item.hashes[index : index + range_count]
                 self._compare_hashes(
                     Summary((topic,), item.bounds, hashes), reception.origin.salt, now_us

@@ -17,7 +17,7 @@ from cellmesh.protocol.context import SECOND_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import POSITION, Cell
-from cellmesh.protocol.core.rows import TICK_US, Form, Row
+from cellmesh.protocol.core.rows import FORMS, FULL_FORM, TICK_US, Form, Row
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.sync.expiry_risks import HEARTBEAT_GAIN
 from cellmesh.protocol.sync.reporter import MAX_FULL_ROW_CYCLE_COUNT
@@ -104,7 +104,7 @@ class RowSelector:
                 fix_lags[address] += PATH_STILL_WEIGHT
             else:
                 fix_lags[address] = max(fix_lags[address], PATH_STILL_LAG)
-            if form is Form.FULL:
+            if form is FULL_FORM:
                 if telemetry != self._telemetry[address]:
                     self.changed_us = now_us
                 elif is_still_weighted and self.is_single_path:
@@ -134,8 +134,10 @@ class RowSelector:
                 lags[address] = max(lags[address], ECHO_LAG)
                 self._reported_us[address] = now_us
             heartbeat_lags[address] *= factor
-            for each in range(Form.FIX, form + 1):
-                self._lags[each][address] *= factors[each][index] if factors else factor
+            if form:
+                fix_lags[address] *= factors[1][index] if factors else factor
+            if form is FULL_FORM:
+                full_lags[address] *= factors[2][index] if factors else factor
 
     def note_returned_reader(self, now_us: int) -> None:
         """After a boot or a gone timeout, a reader shows old cells only from a new row."""
@@ -177,7 +179,7 @@ class RowSelector:
         order = np.argsort(-lags, kind="stable")[:max_count]
         indexes, forms = np.divmod(order, len(Form))
         rows = [
-            self._state.get_row(address, Form(form), now_us)
+            self._state.get_row(address, FORMS[form], now_us)
             for address, form in zip(addresses[indexes].tolist(), forms.tolist(), strict=True)
         ]
         return rows, int((lags[order] > DUE_LAG).sum())
@@ -259,4 +261,5 @@ def _merge_rows(rows: list[Row]) -> tuple[Row, ...]:
 
 
 def count_row_bits(body: FrameBody, rows: list[Row]) -> int:
-    return body.count_bits(Rows(_merge_rows(rows))) if rows else 0
+    """Return the size of `rows` if they fit into `body`, and otherwise any size that does not."""
+    return body.count_bits(Rows(_merge_rows(rows)), body.free_bits) if rows else 0

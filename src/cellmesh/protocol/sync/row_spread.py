@@ -30,12 +30,8 @@ class RowSpread:
         coverage, zone = self._coverage, self._coverage.zones.get(sender)
         if not (coverage.zones and rows):
             return None
-        for row in new_rows:
-            shares = self._miss_shares[: row.form + 1, row.address]
-            shares[:] = 1
-            if zone is not None and row.position is not None:
-                distances = abs(coverage.points - complex(*row.position.value))
-                shares[:, distances < distances[zone]] = UPSTREAM_MISS_SHARE
+        if new_rows:
+            self._reset_shares(new_rows, zone)
         if zone is None:
             return None
         addresses = [row.address for row in rows]
@@ -49,3 +45,13 @@ class RowSpread:
         )
         result: list[list[float]] = np.minimum(factors, 1).tolist()
         return result
+
+    def _reset_shares(self, new_rows: Sequence[Row], zone: int | None) -> None:
+        """`zone` is that of the repeater that sent `new_rows`, if one did."""
+        shares = np.ones((len(new_rows), len(self._coverage.points)), np.float32)
+        if zone is not None:
+            points = [complex(*row.position.value) if row.position else np.nan for row in new_rows]
+            distances = abs(self._coverage.points - np.array(points)[:, None])
+            shares[distances < distances[:, zone, None]] = UPSTREAM_MISS_SHARE
+        for row, row_shares in zip(new_rows, shares, strict=True):
+            self._miss_shares[: row.form + 1, row.address] = row_shares

@@ -1,9 +1,13 @@
 """Bit strings, most significant bit first, with Exp-Golomb and Rice codes."""
 
-from cellmesh.protocol.effects import Purpose
+from collections.abc import Callable
+from functools import lru_cache
 
 MAX_GOLOMB_PREFIX_BITS = 52  # For the stamp of a converted cell.
 MAX_UNSIGNED = (1 << 31) - 1  # Of a field with no other limit.
+CODE_CACHE_SIZE = 256
+
+Code = tuple[int, int]  # The value and the width of a bit string.
 
 
 class MalformedFrameError(ValueError):
@@ -24,12 +28,11 @@ def unfold_signed(folded: int) -> int:
 
 
 class BitWriter:
-    __slots__ = ("purpose_sizes_bits", "size_bits", "value")
+    __slots__ = ("size_bits", "value")
 
     def __init__(self) -> None:
         self.value = 0
         self.size_bits = 0
-        self.purpose_sizes_bits: dict[Purpose, int] = {}
 
     def write_bits(self, value: int, width: int) -> None:
         assert 0 <= value < 1 << width, f"value={value} exceeds width={width}"
@@ -59,16 +62,19 @@ class BitWriter:
         self.write_unsigned(len(data), 4)
         self.write_bytes(data)
 
-    def append_writer(self, other: "BitWriter") -> None:
-        self.write_bits(other.value, other.size_bits)
-        for purpose, size_bits in other.purpose_sizes_bits.items():
-            self.attribute_bits(purpose, size_bits)
-
-    def attribute_bits(self, purpose: Purpose, size_bits: int) -> None:
-        self.purpose_sizes_bits[purpose] = self.purpose_sizes_bits.get(purpose, 0) + size_bits
-
     def to_bytes(self) -> bytes:
         return (self.value << -self.size_bits % 8).to_bytes(count_bytes(self.size_bits))
+
+
+def cache_codes(write_fields: Callable[..., None]) -> Callable[..., Code]:
+    """Return a memoized function that gives the bits of `write_fields(writer, *fields)`."""
+
+    @lru_cache(maxsize=CODE_CACHE_SIZE)
+    def encode_fields(*fields: object) -> Code:
+        write_fields(writer := BitWriter(), *fields)
+        return writer.value, writer.size_bits
+
+    return encode_fields
 
 
 class BitReader:
@@ -88,12 +94,14 @@ class BitReader:
         return result
 
     def read_flag(self) -> bool:
-        if not self.remaining_bits:
-            raise MalformedFrameError("width=1 exceeds remaining=0")
-        self.remaining_bits = remaining_bits = self.remaining_bits - 1
+        remaining_bits = self.remaining_bits - 1
         if self.value.bit_length() <= remaining_bits:
+            self.remaining_bits = remaining_bits
             return False
+        if remaining_bits < 0:
+            raise MalformedFrameError("width=1 exceeds remaining=0")
         self.value ^= 1 << remaining_bits
+        self.remaining_bits = remaining_bits
         return True
 
     def read_unsigned(self, order: int = 0, maximum: int = MAX_UNSIGNED) -> int:
@@ -114,8 +122,15 @@ class BitReader:
         return unfold_signed(self.read_unsigned(order, maximum))
 
     def read_rice(self, order: int) -> int:
-        zero_count = self.remaining_bits - self.value.bit_length()
-        return (zero_count - 1 << order) + self.read_bits(zero_count + 1 + order)
+        significant_bits = self.value.bit_length()
+        zero_count = self.remaining_bits - significant_bits
+        remaining_bits = significant_bits - 1 - order
+        if remaining_bits < 0:
+            raise MalformedFrameError(f"Rice code has {zero_count=} and {significant_bits=}")
+        self.remaining_bits = remaining_bits
+        code = self.value >> remaining_bits
+        self.value ^= code << remaining_bits
+        return (zero_count - 1 << order) + code
 
     def read_bytes(self, size_bytes: int) -> bytes:
         return self.read_bits(8 * size_bytes).to_bytes(size_bytes)

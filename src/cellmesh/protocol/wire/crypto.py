@@ -25,7 +25,6 @@ def encrypt_with_nonce(key: bytes, nonce: bytes, plaintext: bytes, associated: b
     return _get_cipher(key).encrypt(nonce, plaintext, associated)
 
 
-@lru_cache(maxsize=64)  # Nodes that share an interpreter receive the same frames.
 def decrypt_with_nonce(
     key: bytes, nonce: bytes, ciphertext: bytes, associated: bytes
 ) -> bytes | None:

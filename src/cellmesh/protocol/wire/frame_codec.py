@@ -9,7 +9,7 @@ from cellmesh.protocol.core.records import Cell, Message, Receipt, Record
 from cellmesh.protocol.core.rows import TICK_US
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT, Network
-from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
+from cellmesh.protocol.wire.bits import MAX_UNSIGNED, BitReader, BitWriter, MalformedFrameError
 from cellmesh.protocol.wire.confirmation_codec import read_confirmations, write_confirmations
 from cellmesh.protocol.wire.frames import (
     FINGERPRINT_BITS,
@@ -232,13 +232,13 @@ class FrameBody:
         self.purpose_sizes_bits: Counter[Purpose] = Counter()
         self.writer = BitWriter()
 
-    def count_bits(self, item: Item) -> int:
-        """Return the least room that `add_item` needs."""
-        return self._encode_item(item)[0].size_bits
+    def count_bits(self, item: Item, max_size_bits: int = MAX_UNSIGNED) -> int:
+        """Return the least room that `add_item` needs, or any number above `max_size_bits`."""
+        return self._encode_item(item, max_size_bits)[0].size_bits
 
     def add_item(self, item: Item, purpose: Purpose | None = None, reserved_bits: int = 0) -> bool:
         """Add `item` if `reserved_bits` remain free after it; return whether it was added."""
-        writer, item_type, telemetry_bits = self._encode_item(item)
+        writer, item_type, telemetry_bits = self._encode_item(item, self.free_bits)
         if writer.size_bits + max(0, reserved_bits) > self.free_bits:
             return False
         self.items.append(item)
@@ -248,13 +248,13 @@ class FrameBody:
         self.purpose_sizes_bits[Purpose.TELEMETRY] += telemetry_bits
         return True
 
-    def _encode_item(self, item: Item) -> tuple[BitWriter, type, int]:
+    def _encode_item(self, item: Item, max_size_bits: int) -> tuple[BitWriter, type, int]:
         writer, origin, telemetry_bits = BitWriter(), self.origin, 0
         item_type = type(item.content if isinstance(item, Update) else item)
         _write_type(writer, item_type)
         match item:
             case Rows():
-                telemetry_bits = write_rows(writer, item, origin)
+                telemetry_bits = write_rows(writer, item, origin, max_size_bits)
             case Update():
                 previous = self.items[-1] if self.items else None
                 _write_update(writer, self._network, item, origin, previous)

@@ -112,7 +112,9 @@ class LivenessSet:
     def mask(self) -> int:
         """One bit for each address in `span` that is not an exception."""
         mask = (1 << self.span.stop) - (1 << self.span.start)
-        return mask - sum(1 << address for address, _ in self.exceptions)
+        for address, _ in self.exceptions:
+            mask -= 1 << address
+        return mask
 
 
 class Route(NamedTuple):

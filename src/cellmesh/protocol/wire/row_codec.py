@@ -9,12 +9,24 @@ from cellmesh.protocol.core.records import (
     TEXT_HASH_BITS,
     Cell,
 )
-from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row
+from cellmesh.protocol.core.rows import (
+    FIX_FORM,
+    FULL_FORM,
+    HEARTBEAT_FORM,
+    TICK_MS,
+    TICK_US,
+    Form,
+    Row,
+    create_tuple,
+)
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT
 from cellmesh.protocol.wire.bits import (
+    MAX_UNSIGNED,
     BitReader,
     BitWriter,
+    Code,
     MalformedFrameError,
+    cache_codes,
     fold_signed,
     unfold_signed,
 )
@@ -29,6 +41,7 @@ from cellmesh.protocol.wire.record_codec import MAX_STAMP_CODE, read_value, writ
 
 TYPICAL_COORDINATE_BITS = 10  # 20 km on the default grid.
 MAX_COORDINATE_BITS = 30  # The Earth needs 29 on the finest grid.
+GRID_LIMIT = 1 << MAX_COORDINATE_BITS - 1
 RICE_ORDER_BITS = 3
 # The most frequent first. None is a fix whose stamp is the start of its row's tick.
 LAYOUTS = (None, Form.HEARTBEAT, Form.FULL, Form.FIX)
@@ -40,15 +53,12 @@ SUBTICK_BITS = 5  # For the seconds.
 DIFFERENCE_ORDER = 3  # Crew members are about 4 grid cells apart on each axis.
 MAX_NEIGHBOUR_GAP = 12  # Rows whose addresses are farther apart are not of one crew.
 
-# In Python 3.11, `Form.FIX` takes 0.1 µs, and a named tuple's constructor twice as long as this.
-_HEARTBEAT, _FIX, _FULL = Form
-_create_tuple = tuple.__new__
-
 Header = tuple[Form | None, int]  # A row's layout, and its age in ticks.
 Stamps = tuple[int | None, int | None, tuple[int, ...]]  # Position, telemetry and undated kinds.
 
 
-def _write_gap(writer: BitWriter, gap: int, order: int) -> None:
+@cache_codes
+def _encode_gap(writer: BitWriter, gap: int, order: int) -> None:
     if writer.write_flag(gap == 1):
         return
     if writer.write_flag(gap < 4):
@@ -63,11 +73,10 @@ def _read_gap(reader: BitReader, order: int) -> int:
     return 2 + reader.read_bits(1) if reader.read_flag() else 4 + reader.read_unsigned(order)
 
 
-def _write_header(writer: BitWriter, header: Header, previous: Header | None) -> None:
-    """`previous` is that of a row of the same crew, if there may be one."""
-    if previous is None or not writer.write_flag(header == previous):
-        writer.write_unsigned(LAYOUTS.index(header[0]))
-        writer.write_unsigned(header[1], AGE_ORDER)
+@cache_codes
+def _encode_header(writer: BitWriter, layout: Form | None, age: int) -> None:
+    writer.write_unsigned(LAYOUTS.index(layout))
+    writer.write_unsigned(age, AGE_ORDER)
 
 
 def _read_header(reader: BitReader, previous: Header | None, frame_tick: int) -> Header:
@@ -77,8 +86,10 @@ def _read_header(reader: BitReader, previous: Header | None, frame_tick: int) ->
     return layout, reader.read_unsigned(AGE_ORDER, frame_tick)
 
 
-def write_rows(writer: BitWriter, item: Rows, origin: FrameOrigin) -> int:
-    """Return how many of the written bits are telemetry."""
+def write_rows(
+    writer: BitWriter, item: Rows, origin: FrameOrigin, max_size_bits: int = MAX_UNSIGNED
+) -> int:
+    """Stop once `writer` exceeds `max_size_bits`. Return how many of its bits are telemetry."""
     rows, frame_tick = item.rows, origin.time_us // TICK_US
     gap_order = min(7, (rows[-1].address // len(rows)).bit_length())
     if origin.is_turn:
@@ -93,32 +104,51 @@ def write_rows(writer: BitWriter, item: Rows, origin: FrameOrigin) -> int:
         writer.write_signed(width - TYPICAL_COORDINATE_BITS, 1)
     previous_address, previous_point, telemetry_bits = -1, None, 0
     header: Header | None = None
+    is_turn, value, size_bits = origin.is_turn, writer.value, writer.size_bits
+    # A relay encodes each row about eight times to find how many fit, so the codes are cached.
     for row in rows:
-        address, form, tick, position, telemetry, text_hash, undated_kinds = row
+        address, form, tick, position, _, _, undated_kinds = row
         gap, previous_address = address - previous_address, address
-        if origin.is_turn:
-            _write_gap(writer, gap, gap_order)
         is_short = (
-            form is _FIX
+            form is FIX_FORM
             and position is not None
             and position.stamp == tick * TICK_MS
             and not undated_kinds
         )
-        previous, header = header, (None if is_short else form, frame_tick - tick)
-        _write_header(writer, header, previous if gap <= MAX_HEADER_GAP else None)
-        start_bits = writer.size_bits
+        if is_turn:
+            code, width = _encode_gap(gap, gap_order)
+            value, size_bits = value << width | code, size_bits + width
+        previous = header if gap <= MAX_HEADER_GAP else None  # It is probably of the same crew.
+        header = (None if is_short else form, frame_tick - tick)
+        if header == previous:
+            code = width = 1
+        else:
+            code, width = _encode_header(*header)
+            width += previous is not None  # A flag of 0.
+        value, size_bits = value << width | code, size_bits + width
         if form and not is_short:
-            _write_stamps(writer, row)
-        if form is _FULL:
-            if writer.write_flag(text_hash != 0):
-                writer.write_bits(text_hash, TEXT_HASH_BITS)
-            if telemetry is not None:
-                write_value(writer, TELEMETRY, telemetry.value)
-            telemetry_bits += writer.size_bits - start_bits
+            code, width = _encode_details(row)
+            value, size_bits = value << width | code, size_bits + width
+            if form is FULL_FORM:
+                telemetry_bits += width
         if position is not None:
-            _write_point(writer, position.value, previous_point, gap, widths)
-            previous_point = position.value
+            neighbour = previous_point if gap <= MAX_NEIGHBOUR_GAP else None
+            code, width = _encode_point(previous_point := position.value, neighbour, widths)
+            value, size_bits = value << width | code, size_bits + width
+        if size_bits > max_size_bits:
+            break
+    writer.value, writer.size_bits = value, size_bits
     return telemetry_bits
+
+
+@cache_codes
+def _encode_details(writer: BitWriter, row: Row) -> None:
+    _write_stamps(writer, row)
+    if row.form is FULL_FORM:
+        if writer.write_flag(row.text_hash != 0):
+            writer.write_bits(row.text_hash, TEXT_HASH_BITS)
+        if row.telemetry is not None:
+            write_value(writer, TELEMETRY, row.telemetry.value)
 
 
 def _write_stamps(writer: BitWriter, row: Row) -> None:
@@ -130,7 +160,7 @@ def _write_stamps(writer: BitWriter, row: Row) -> None:
             is_regular = False
     writer.write_flag(is_regular)
     for cell in cells:
-        if not is_regular and row.form is _FULL:
+        if not is_regular and row.form is FULL_FORM:
             writer.write_flag(cell is not None)
         if cell is None:
             continue
@@ -148,14 +178,14 @@ def _write_stamps(writer: BitWriter, row: Row) -> None:
 def _read_stamps(reader: BitReader, form: Form, row_tick: int) -> Stamps:
     if reader.read_flag():
         position_ms = (row_tick - reader.read_unsigned(CELL_TICK_ORDER, MAX_TICK_COUNT)) * TICK_MS
-        if form is _FIX:
+        if form is FIX_FORM:
             return position_ms, None, ()
         telemetry_ms = (row_tick - reader.read_unsigned(CELL_TICK_ORDER, MAX_TICK_COUNT)) * TICK_MS
         return position_ms, telemetry_ms, ()
     stamps: dict[int, int] = {}
     undated_kinds: tuple[int, ...] = ()
     for kind in ROW_KINDS[:form]:
-        if form is _FIX or reader.read_flag():
+        if form is FIX_FORM or reader.read_flag():
             tick = row_tick - reader.read_signed(CELL_TICK_ORDER, MAX_TICK_COUNT)
             stamps[kind] = tick * TICK_MS
             undated_kinds += (kind,) * reader.read_flag()
@@ -165,19 +195,23 @@ def _read_stamps(reader: BitReader, form: Form, row_tick: int) -> Stamps:
     return stamps.get(POSITION), stamps.get(TELEMETRY), undated_kinds
 
 
-def _write_point(
-    writer: BitWriter, point: GridPoint, previous: GridPoint | None, gap: int, widths: list[int]
-) -> None:
-    east_width, north_width = widths
-    if previous is not None and gap <= MAX_NEIGHBOUR_GAP:
-        east, north = fold_signed(point[0] - previous[0]), fold_signed(point[1] - previous[1])
-        prefix_bits = (east >> DIFFERENCE_ORDER) + (north >> DIFFERENCE_ORDER)
-        if writer.write_flag(prefix_bits + 2 * (1 + DIFFERENCE_ORDER) < east_width + north_width):
-            writer.write_rice(east, DIFFERENCE_ORDER)
-            writer.write_rice(north, DIFFERENCE_ORDER)
-            return
-    writer.write_bits(point[0] + (1 << east_width - 1), east_width)
-    writer.write_bits(point[1] + (1 << north_width - 1), north_width)
+@cache_codes
+def _encode_difference(writer: BitWriter, folded_east: int, folded_north: int) -> None:
+    writer.write_flag(True)
+    writer.write_rice(folded_east, DIFFERENCE_ORDER)
+    writer.write_rice(folded_north, DIFFERENCE_ORDER)
+
+
+def _encode_point(point: GridPoint, neighbour: GridPoint | None, widths: list[int]) -> Code:
+    (east, north), (east_width, north_width) = point, widths
+    size_bits = east_width + north_width
+    if neighbour is not None:
+        east_step, north_step = fold_signed(east - neighbour[0]), fold_signed(north - neighbour[1])
+        prefix_bits = (east_step >> DIFFERENCE_ORDER) + (north_step >> DIFFERENCE_ORDER)
+        if prefix_bits + 2 * (1 + DIFFERENCE_ORDER) < size_bits:
+            return _encode_difference(east_step, north_step)
+        size_bits += 1  # A flag of 0.
+    return east + (1 << east_width - 1) << north_width | north + (1 << north_width - 1), size_bits
 
 
 def _read_point(
@@ -190,7 +224,7 @@ def _read_point(
         east_width, north_width = widths
         east = reader.read_bits(east_width) - (1 << east_width - 1)
         north = reader.read_bits(north_width) - (1 << north_width - 1)
-    if (abs(east) | abs(north)) >> MAX_COORDINATE_BITS - 1:
+    if not (-GRID_LIMIT < east < GRID_LIMIT and -GRID_LIMIT < north < GRID_LIMIT):
         raise MalformedFrameError(f"{east=} or {north=} is not on the Earth")
     return east, north
 
@@ -216,21 +250,21 @@ def read_rows(reader: BitReader, origin: FrameOrigin) -> Rows:
         form, tick, text_hash = header[0], frame_tick - header[1], 0
         stamps: Stamps = (None, None, ())
         if form is None:
-            form, stamps = _FIX, (tick * TICK_MS, None, ())
-        elif form is not _HEARTBEAT:
+            form, stamps = FIX_FORM, (tick * TICK_MS, None, ())
+        elif form is not HEARTBEAT_FORM:
             stamps = _read_stamps(reader, form, tick)
         position_ms, telemetry_ms, undated_kinds = stamps
         position = telemetry = None
-        if form is _FULL and reader.read_flag():
+        if form is FULL_FORM and reader.read_flag():
             text_hash = reader.read_bits(TEXT_HASH_BITS)
         if telemetry_ms is not None:
             value = read_value(reader, TELEMETRY)
-            telemetry = _create_tuple(Cell, (address, TELEMETRY, telemetry_ms, value))
+            telemetry = create_tuple(Cell, (address, TELEMETRY, telemetry_ms, value))
         if position_ms is not None:
             point = _read_point(reader, point, gap, widths)
-            position = _create_tuple(Cell, (address, POSITION, position_ms, point))
+            position = create_tuple(Cell, (address, POSITION, position_ms, point))
         fields = (address, form, tick, position, telemetry, text_hash, undated_kinds)
-        rows.append(_create_tuple(Row, fields))
+        rows.append(create_tuple(Row, fields))
     return Rows(tuple(rows))
 
 
