@@ -1,6 +1,6 @@
 """The channel in wall-clock time: it orders timestamped radio requests for the `Medium`.
 
-The medium advances only to a frame's lock or end, or to the end of a carrier sense. A request that
+The medium advances only to the end of a frame or of a carrier sense. A request that
 arrives before the medium has passed its timestamp is placed exactly, and a later one is shifted.
 See journal/live-timing.md.
 """
@@ -88,9 +88,6 @@ class RequestScheduler:
         self._busy_until_us[request.node] = end_us
         frames: list[Frame] = []  # Filled when the request is applied.
         self._enqueue(self._requests, time_us, partial(self._start_frame, request, frames))
-        # Most of the medium's work is at the lock, and would otherwise delay the frame's delivery.
-        lock_us = time_us + timing.turnaround_us + timing.lock_us
-        self._enqueue(self._results, lock_us, self._medium.advance_to)
         self._enqueue(self._results, end_us, partial(self._report_frame, request, frames))
 
     def _start_frame(self, request: Transmit, frames: list[Frame], time_us: int) -> None:

@@ -1,8 +1,9 @@
 """Nodes as processes on this machine, each with its own socket and SQLite database."""
 
 import contextlib
+import io
 import os
-import select
+import selectors
 import signal
 import socket
 import struct
@@ -35,6 +36,9 @@ DATABASES_DIRECTORY_NAME = "nodes"
 DEFAULT_NODE_TIMEOUT_S = 60.0
 # With fewer, cores idle until the scheduler refills them, and then too many nodes are due at once.
 GRANTS_PER_CORE = 1.25
+# (node, wake_us, reaction_delay_us) of a report without radio requests, which nearly all are. The
+# nodes write these to one pipe, atomically, so the scheduler reads many in one system call.
+SHORT_REPORT_STRUCT = struct.Struct("=Hqq")
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode_grant = msgspec.msgpack.Decoder(Grant).decode
@@ -59,6 +63,7 @@ def _receive_message(stream: socket.socket) -> bytes:
 
 def _serve_grants(
     stream: socket.socket,
+    report_descriptor: int,
     settings: WorkerSettings,
     provisioning: Provisioning,
     output_directory: Path,
@@ -66,16 +71,12 @@ def _serve_grants(
 ) -> None:
     """The node process. It ends when the scheduler closes the socket."""
     disable_wakeup_preemption()
-    database_directory = output_directory / DATABASES_DIRECTORY_NAME
-    store = BatchedStore(database_directory / str(provisioning.member.address))
+    node = provisioning.member.address
+    store = BatchedStore(output_directory / DATABASES_DIRECTORY_NAME / str(node))
     recorder = NodeRecorder(sink)
     worker = NodeWorker(settings, provisioning, store, recorder)
-    # Linux also wakes a process in `recv` when its peer reads the last report, which would cost
-    # the scheduler a second wake-up for each grant. `poll` returns for input only.
-    poller = select.poll()
-    poller.register(stream, select.POLLIN)
     with contextlib.suppress(ConnectionError):
-        while poller.poll():
+        while True:
             grant = _decode_grant(_receive_message(stream))
             try:
                 report = worker.run(grant)
@@ -85,7 +86,11 @@ def _serve_grants(
             if worker.store_error is not None:
                 _send_message(stream, f"its disk failed: {worker.store_error}")
                 break
-            _send_message(stream, report)
+            if report.radio_requests:
+                _send_message(stream, report)
+            else:
+                fields = (node, report.wake_us, report.reaction_delay_us)
+                os.write(report_descriptor, SHORT_REPORT_STRUCT.pack(*fields))
     recorder.flush()
     store.close()
 
@@ -104,14 +109,20 @@ class ProcessPool:
         self._node_timeout_s = node_timeout_s
         self._names = {item.member.address: item.member.name for item in provisionings}
         self._streams: dict[int, socket.socket] = {}
-        self._running_nodes: dict[int, int] = {}  # By descriptor, oldest grant first.
-        self._poller = select.poll()
+        self._running_nodes: dict[int, None] = {}  # Oldest grant first.
         self.concurrency = int((count_usable_cores() - 1) * GRANTS_PER_CORE)
         self.process_ids: dict[int, int] = {}
         self._heap_filler = fill_heap_gaps()
+        self._selector = selectors.DefaultSelector()
+        read_descriptor, write_descriptor = os.pipe()
+        self._report_reader = io.FileIO(read_descriptor)
+        self._report_writer = io.FileIO(write_descriptor, "w")
         try:
             for provisioning in provisionings:
                 self._start_node(settings, provisioning, output_directory)
+            self._selector.register(self._report_reader, selectors.EVENT_READ)
+            for node, stream in self._streams.items():
+                self._selector.register(stream, selectors.EVENT_READ, node)
         except BaseException:
             self._release_nodes()
             raise
@@ -129,6 +140,7 @@ class ProcessPool:
     def close(self, timeout_s: float | None = None) -> None:
         """Let the nodes write the rest of their history. Raise if one of them does not."""
         try:
+            self._report_reader.close()  # No node blocks on a report that is never read.
             for stream in self._streams.values():
                 with contextlib.suppress(OSError):
                     stream.shutdown(socket.SHUT_WR)
@@ -150,11 +162,12 @@ class ProcessPool:
         for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
             self._streams[node].setsockopt(socket.SOL_SOCKET, option, timeout)
         with child_stream:
-            serve = partial(
-                _serve_grants, child_stream, settings, provisioning, output_directory, sink
-            )
+            descriptor = self._report_writer.fileno()
+            arguments = (child_stream, descriptor, settings, provisioning, output_directory, sink)
             try:
-                self.process_ids[node] = fork_process(serve, [child_stream.fileno()])
+                self.process_ids[node] = fork_process(
+                    partial(_serve_grants, *arguments), [child_stream.fileno(), descriptor]
+                )
             except OSError as error:
                 raise SimulationError(
                     f"cannot start more than {len(self.process_ids)} node processes: "
@@ -163,27 +176,34 @@ class ProcessPool:
 
     def _send_grants(self, nodes: list[int], grants: list[Grant]) -> None:
         for node, grant in zip(nodes, grants, strict=True):
-            stream = self._streams[node]
             try:
-                _send_message(stream, grant)
+                _send_message(self._streams[node], grant)
             except OSError as error:
                 raise self._drop_node(node, error) from error
-            self._running_nodes[descriptor := stream.fileno()] = node
-            self._poller.register(descriptor, select.POLLIN)
+            self._running_nodes[node] = None
 
     def _receive_reports(self) -> Iterator[tuple[int, Report]]:
-        if not (events := self._poller.poll(1000 * self._node_timeout_s)):
-            raise self._drop_node(next(iter(self._running_nodes.values())), TimeoutError())
-        for descriptor, _ in events:
-            self._poller.unregister(descriptor)
-            node = self._running_nodes.pop(descriptor)
-            try:
-                reply = _decode_reply(_receive_message(self._streams[node]))
-            except OSError as error:
-                raise self._drop_node(node, error) from error
-            if isinstance(reply, str):
-                raise SimulationError(f"node {self._names[node]!r} failed: {reply}")
-            yield node, reply
+        if not (events := self._selector.select(self._node_timeout_s)):
+            raise self._drop_node(next(iter(self._running_nodes)), TimeoutError())
+        for key, _ in events:
+            if key.fileobj is not self._report_reader:
+                yield key.data, self._receive_long_report(key.data)
+                continue
+            data = os.read(key.fd, SHORT_REPORT_STRUCT.size * len(self._running_nodes))
+            for node, wake_us, reaction_delay_us in SHORT_REPORT_STRUCT.iter_unpack(data):
+                del self._running_nodes[node]
+                yield node, Report(wake_us, reaction_delay_us, [])
+
+    def _receive_long_report(self, node: int) -> Report:
+        """The socket of a node that has died is readable too, with or without a grant."""
+        try:
+            reply = _decode_reply(_receive_message(self._streams[node]))
+        except OSError as error:
+            raise self._drop_node(node, error) from error
+        if isinstance(reply, str):
+            raise SimulationError(f"node {self._names[node]!r} failed: {reply}")
+        del self._running_nodes[node]
+        return reply
 
     def _wait_for_exit(self, node: int, deadline_s: float) -> SimulationError | None:
         stream = self._streams[node]
@@ -212,5 +232,7 @@ class ProcessPool:
     def _release_nodes(self) -> None:
         kill_processes(self.process_ids.values())
         self.process_ids.clear()
+        for file in (self._selector, self._report_reader, self._report_writer):
+            file.close()
         for stream in self._streams.values():
             stream.close()
