@@ -242,8 +242,7 @@ class MeshtasticClient:
         return any(user.get("longName") == name for user in users)
 
     def is_revoked(self, name):
-        lines = self._read_texts("TEXT_MESSAGE_APP").splitlines()
-        return any(name in line and "revoked" in line for line in lines)
+        return self.has_radio(f"[revoked] {name}")
 
 
 @contextlib.contextmanager

@@ -53,3 +53,7 @@ def test_meshtastic_client_sees_the_changes_and_keeps_its_channel_indexes(tmp_pa
             assert client.read_text().startswith("[#task")
         wait_for_entry(mesh, "ben", "dev", roster_name="Dev Patel")
         assert "Dev Patel" in run_meshtastic_cli(gateway, "--nodes")
+        with open_client(gateway) as client:
+            client.read_handshake()
+            administrator.revoke_radio("cho")
+            client.read_until(lambda message: message.node_info.user.long_name == "[revoked] cho")

@@ -234,6 +234,10 @@ class ItemGenerator:
             )
         return frames.Confirmations(message_id, mask, is_request)
 
+    def _draw_joint_confirmations(self):
+        mask = 1 << self._origin.sender | 1 << self._rng.randrange(MAX_NODE_COUNT)
+        return frames.JointConfirmations(self._rng.getrandbits(frames.JOINT_DIGEST_BITS), mask)
+
     def _draw_range(self, max_count):
         """Return a topic, and at least two descending bounds."""
         topics = (self._rng.randint(frames.ROWS_TOPIC, frames.ALL_TOPIC), self._draw_recipient())

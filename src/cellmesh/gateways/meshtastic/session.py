@@ -399,6 +399,7 @@ def _get_revision(view: NodeView) -> tuple[object, ...]:
     return (
         view.state,
         view.roster_name,
+        view.is_revoked,
         view.channels,
         *(cell.version if cell else None for cell in cells),
     )

@@ -45,7 +45,9 @@ from cellmesh.protocol.values import UNITS_PER_DEGREE
 FIRST_NODE_NUMBER = 0xCE110000  # Of address 0. Meshtastic reserves the lowest node numbers.
 MAX_NOTIFICATION_SIZE_BYTES = 400
 MAX_TEXT_SIZE_BYTES = 233
+MAX_LONG_NAME_SIZE_BYTES = 39
 NOTICE_PREFIX = "[cellmesh]"
+REVOKED_PREFIX = "[revoked]"
 EARLIER_PREFIX = "[earlier]"  # Of a text that a listener got, or that precedes the first gateway.
 # Applied in order to a warning, until the text is within `MAX_TEXT_SIZE_BYTES`.
 WARNING_ABBREVIATIONS = (
@@ -292,6 +294,8 @@ class Translator:
 
     def get_user_fields(self, view: NodeView) -> dict[str, object]:
         long_name = view.display_name.value if view.display_name else view.roster_name or view.name
+        if view.is_revoked:
+            long_name = truncate_text(f"{REVOKED_PREFIX} {long_name}", MAX_LONG_NAME_SIZE_BYTES)
         is_listed = view.address < len(self._short_names)  # Otherwise it was added since.
         return {
             "id": format_node_id(get_node_number(view.address)),

@@ -66,6 +66,14 @@ class ConfirmedSets:
         members = self._list_recipients(message_id.sender, self._recipients[message_id])
         return create_mask(members) & ~self.masks[message_id]
 
+    def list_newest_ids(self, reader: int, count: int) -> list[MessageId]:
+        """Return the `count` newest of the messages that `reader` has to confirm."""
+        member = self._directory.get_member(reader)
+        codes = map_recipient_names(self._context.network, member) if member else {}
+        keys = (key for key, code in self._recipients.items() if code in codes)
+        messages = filter(None, map(self._store.get_record, keys))
+        return [MessageId(*each[:3]) for each in sorted(messages, key=lambda x: x.stamp)[-count:]]
+
     def view_message(self, message: Message, has_receipt: bool) -> ConfirmationView:
         if is_direct(message.recipient):
             members = self._list_recipients(message.owner, message.recipient)

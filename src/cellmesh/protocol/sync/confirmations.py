@@ -7,6 +7,9 @@ See journal/urgent-and-confirmations.md.
 """
 
 from dataclasses import dataclass, field
+from functools import lru_cache, reduce
+from itertools import combinations, product
+from operator import and_, xor
 
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
@@ -14,17 +17,37 @@ from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.core.confirmations import create_mask, list_addresses
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
+from cellmesh.protocol.core.records import compute_fingerprint
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.confirmation_codec import MAX_CARRIED_COUNT, get_neighbour_mask
 from cellmesh.protocol.wire.frame_codec import FrameBody
-from cellmesh.protocol.wire.frames import Confirmations, FrameOrigin
+from cellmesh.protocol.wire.frames import (
+    JOINT_DIGEST_BITS,
+    Confirmations,
+    FrameOrigin,
+    JointConfirmations,
+)
 
-TURN_SHARE = 0.25  # The most that confirmations take of a turn.
+TURN_SHARE = 0.25  # The most that the confirmations of one message take of a turn,
+MAX_TURN_SHARE = 0.4  # and those of several.
 BLOCK_SIZE = 8  # A turn has all known members of a block of addresses, which lengthens the runs.
 FULL_PRIORITY_COUNT = 12  # So many second-hand members are worth a message's id in every turn.
 MAX_REQUEST_INTERVAL_US = GONE_TIMEOUT_US // 3
 EAGER_REPORT_COUNT = 2  # Later attempts take every second report, so that rows get through.
+JOINT_COUNT = 4  # One report confirms any of its sender's so many newest messages.
+CANDIDATE_COUNT = 6  # A receiver may have newer ones. It tries 57 sets, so 1 in 2^34 is mistaken.
+
+
+def _compute_digest(keys: list[MessageId]) -> int:
+    return reduce(xor, map(compute_fingerprint, keys), 0) % (1 << JOINT_DIGEST_BITS)
+
+
+@lru_cache(maxsize=16)
+def _map_digests(keys: tuple[MessageId, ...]) -> dict[int, list[MessageId]]:
+    """Return each subset of several `keys`, by its digest."""
+    subsets = (list(x) for size in range(2, len(keys) + 1) for x in combinations(keys, size))
+    return {_compute_digest(subset): subset for subset in subsets}
 
 
 @dataclass(slots=True)
@@ -56,8 +79,17 @@ class ConfirmationExchange:
         self.relay_count = 0  # Of those that this node hears.
 
     def receive_item(
-        self, item: Confirmations, origin: FrameOrigin, exposure: float, now_us: int
+        self,
+        item: Confirmations | JointConfirmations,
+        origin: FrameOrigin,
+        exposure: float,
+        now_us: int,
     ) -> None:
+        if isinstance(item, JointConfirmations):
+            candidates = tuple(self._sets.list_newest_ids(origin.sender, CANDIDATE_COUNT))
+            for key in _map_digests(candidates).get(item.digest, ()):
+                self.receive_item(Confirmations(key, item.mask), origin, exposure, now_us)
+            return
         self._update_progress(now_us)
         if (progress := self._progress.get(item.message_id)) is None:
             return
@@ -96,29 +128,37 @@ class ConfirmationExchange:
         ]
         if pending and not (has_reported and min(pending)[0] >= EAGER_REPORT_COUNT):
             count, _, key = min(pending)
-            self._has_reported = self._add_report(body, key, now_us)
-            self._progress[key].report_count = count + self._has_reported
+            # A relay that lacks one of the messages cannot read a joint item, so some are single.
+            keys = self._list_joint_keys(key) if count % 3 < 2 else [key]
+            self._has_reported = self._add_report(body, keys, now_us)
+            for progress in map(self._progress.__getitem__, keys):
+                if progress.report_count is not None:
+                    progress.report_count += self._has_reported
         elif not has_reported:
             own_keys = [key for key in self._progress if key.sender == self._context.address]
             self._has_reported = self._add_request(body, own_keys, 0, now_us)
         if not (pending or self._has_reported):
             for key, progress in self._progress.items():
                 if progress.is_delivered and self._list_unechoed(progress, now_us):
-                    self._add_report(body, key, now_us)
+                    self._add_report(body, self._list_joint_keys(key), now_us)
                     return
 
     def fill_spare_room(self, body: FrameBody, now_us: int) -> None:
         """Take an extra frame or a window, which a weak radio gets through more often."""
         self._update_progress(now_us)
+        added_keys: list[MessageId] = []
         for key, progress in self._progress.items():
-            if progress.report_count is not None:
-                self._add_report(body, key, now_us)
+            if progress.report_count is not None and key not in added_keys:
+                added_keys += (keys := self._list_joint_keys(key))
+                self._add_report(body, keys, now_us)
 
     def fill_turn(self, body: FrameBody, now_us: int) -> None:
         self._update_progress(now_us)
         if not self._progress:
             return
-        rng, reserved_bits = self._context.rng, int(body.free_bits * (1 - TURN_SHARE))
+        due_count = sum(each.due_mask > 0 for each in self._progress.values())
+        share = min(TURN_SHARE * max(1, due_count), MAX_TURN_SHARE)
+        rng, reserved_bits = self._context.rng, int(body.free_bits * (1 - share))
         is_sparse = self.relay_count < MAX_SPARSE_COUNT
         for key, progress in rng.sample(list(self._progress.items()), len(self._progress)):
             due_mask = progress.due_mask
@@ -147,16 +187,29 @@ class ConfirmationExchange:
         addresses = [each for each, due_us in progress.echoes_due_us.items() if due_us <= now_us]
         return addresses[:MAX_CARRIED_COUNT]
 
-    def _add_report(self, body: FrameBody, key: MessageId, now_us: int) -> bool:
-        """Return whether this node's own confirmation was added."""
-        progress = self._progress[key]
-        mask = self._sets.masks[key] & get_neighbour_mask(self._context.address)
-        carried = self._list_unechoed(progress, now_us)
-        if not body.add_item(Confirmations(key, mask | create_mask(carried))):
-            return body.add_item(Confirmations(key, mask))
-        for address in carried:
-            del progress.echoes_due_us[address]
-        return True
+    def _list_joint_keys(self, key: MessageId) -> list[MessageId]:
+        """Return `key`, and the messages that one item can confirm with it and no turn has had."""
+        newest_keys = self._sets.list_newest_ids(self._context.address, JOINT_COUNT)
+        keys = [key]
+        for each in newest_keys if key in newest_keys else ():
+            progress = self._progress[each]
+            is_due = progress.report_count is not None or progress.echoes_due_us
+            if each != key and is_due and self._sets.masks[each] & self._own_bit:
+                keys.append(each)
+        return keys
+
+    def _add_report(self, body: FrameBody, keys: list[MessageId], now_us: int) -> bool:
+        """Return whether this node's own confirmation of `keys` was added."""
+        known_mask = reduce(and_, (self._sets.masks[key] for key in keys))
+        unechoed = self._list_unechoed(self._progress[keys[0]], now_us)
+        for carried in ([each for each in unechoed if known_mask >> each & 1], []):
+            mask = known_mask & get_neighbour_mask(self._context.address) | create_mask(carried)
+            joint = JointConfirmations(_compute_digest(keys), mask)
+            if body.add_item(joint if keys[1:] else Confirmations(keys[0], mask)):
+                for key, address in product(keys, carried):
+                    self._progress[key].echoes_due_us.pop(address, None)
+                return True
+        return False
 
     def _note_send(self, progress: _Progress, mask: int) -> None:
         progress.due_mask &= ~mask | progress.repeat_mask

@@ -28,6 +28,7 @@ from cellmesh.protocol.wire.frames import (
     Congestion,
     Filter,
     Item,
+    JointConfirmations,
     LivenessSet,
     PeerMarker,
     Reservation,
@@ -87,7 +88,7 @@ class FrameDispatcher:
                 self._receive_liveness_set(item, frame, now_us)
             elif isinstance(item, Acknowledgement):
                 self._records.receive_acknowledgement(item, reception, now_us)
-            elif isinstance(item, Confirmations):
+            elif isinstance(item, Confirmations | JointConfirmations):
                 self._uplink.confirmations.receive_item(
                     item, frame.origin, reception.exposure, now_us
                 )

@@ -205,7 +205,8 @@ class Relay:
             limit = URGENT_EXPOSURE
         has_priority |= is_urgent(record)
         item = queue.push_record(record, limit, created_us, now_us, has_priority)
-        item.heading = create_heading(self._context, store, self.coverage, record)
+        if not has_priority:
+            item.heading = create_heading(self._context, store, self.coverage, record)
 
     def offer_record(self, record: Record, demand: float, now_us: int) -> None:
         if (
@@ -226,7 +227,9 @@ class Relay:
                 self.queue.request_record(record, 1, now_us)
 
     def add_urgent_records(self, body: FrameBody, now_us: int) -> None:
+        """Most readers of a call need only the header of a predecessor, which follows the call."""
         items = [item for item in chain(*self.queue.list_due_items(now_us)) if item.is_urgent]
+        items.sort(key=lambda item: item.exposure * (1 if is_urgent(item.record) else 2))
         self._add_items(body, items, 0)
 
     def fill_turn(self, body: FrameBody, slot: int, has_spare_airtime: bool, now_us: int) -> None:

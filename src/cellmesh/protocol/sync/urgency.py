@@ -26,13 +26,13 @@ MAX_RESERVED_SHARE = 1 / 3  # Of the windows in the long run, so routine records
 MAX_RESERVED_ROUNDS = 40  # In succession.
 MAX_HEADER_COUNT = 8
 # The weights of the probability of a frame, by role. A model has tuned them: see the journal.
-OWNER_WEIGHTS = {SlotKind.REPORT: 7, SlotKind.WINDOW: 50, SlotKind.TURN: 9}
-CARRIER_WEIGHTS = {SlotKind.REPORT: 0, SlotKind.WINDOW: 0.04, SlotKind.TURN: 0.03}
-FIRST_RELAY_WEIGHTS = {SlotKind.REPORT: 0.3, SlotKind.WINDOW: 1, SlotKind.TURN: 2}
-RELAY_WEIGHTS = {SlotKind.REPORT: 0, SlotKind.WINDOW: 0.03, SlotKind.TURN: 0.03}
-FIRST_LACK_COUNT = 0.3  # The first relay needs no turn to know that the others lack the call.
+OWNER_WEIGHTS = {SlotKind.REPORT: 9, SlotKind.WINDOW: 100, SlotKind.TURN: 5}
+CARRIER_WEIGHTS = {SlotKind.REPORT: 0, SlotKind.WINDOW: 0.02, SlotKind.TURN: 0.01}
+FIRST_RELAY_WEIGHTS = {SlotKind.REPORT: 1, SlotKind.WINDOW: 1, SlotKind.TURN: 2}
+RELAY_WEIGHTS = {SlotKind.REPORT: 0, SlotKind.WINDOW: 0.03, SlotKind.TURN: 0.005}
+FIRST_LACK_COUNT = 0.4  # The first relay needs no turn to know that the others lack the call.
 CARRIER_MARGIN_DB = 25  # At this link to a repeater, a carrier has its plain weight,
-CARRIER_DOUBLING_DB = 6  # and each this much more doubles it,
+CARRIER_DOUBLING_DB = 5  # and each this much more doubles it,
 MAX_CARRIER_MARGIN_DB = 40  # up to a link that only a nearby sender drowns.
 
 
@@ -140,6 +140,7 @@ class UrgentCalls:
         store = self._state.store
         for key, call in list(self._calls.items()):
             is_over = now_us > call.end_us and key not in self._state.unacknowledged
+            is_over |= isinstance(call.record, Message) and store.has_receipt(call.record)
             if is_over or store.get_record(key) != call.record:
                 del self._calls[key]
         calls = list(reversed(self._calls.values()))
@@ -171,13 +172,15 @@ class UrgentCalls:
         send_count, lack_count = call.send_count, call.lack_count
         if self._context.is_repeater:
             if call.relays:
-                copy_weight = len(call.relays) * (1 + call.turn_copy_count) * (1 + send_count)
-                probability = RELAY_WEIGHTS[kind] * (lack_count / copy_weight) ** 2
+                copy_weight = len(call.relays) ** 2 * (1 + call.turn_copy_count)
+                probability = (
+                    RELAY_WEIGHTS[kind] * (lack_count / copy_weight) ** 2 / (1 + send_count)
+                )
             else:
                 lack_weight = FIRST_LACK_COUNT + lack_count
-                probability = FIRST_RELAY_WEIGHTS[kind] * lack_weight / (1 + send_count) ** 2
+                probability = FIRST_RELAY_WEIGHTS[kind] * lack_weight / (1 + send_count) ** 3
             # The turns carry the other calls, which a frame in their slot would jam.
-            return probability / (1 if kind is SlotKind.WINDOW else len(self._calls) ** 2)
+            return probability / (1 if kind is SlotKind.WINDOW else len(self._calls) ** 3)
         if call.relays:
             return 0
         if call.record.owner == self._context.address:
@@ -185,4 +188,4 @@ class UrgentCalls:
         margin_db = min(self.margin_db, MAX_CARRIER_MARGIN_DB) - CARRIER_MARGIN_DB
         weight = CARRIER_WEIGHTS[kind] * 2 ** (margin_db / CARRIER_DOUBLING_DB)
         # One that has heard the call often is near its senders, and shares their interference.
-        return weight * lack_count / max(1, call.radio_copy_count + send_count) ** 3
+        return weight * lack_count / max(1, call.radio_copy_count + send_count) ** 4

@@ -7,7 +7,12 @@ from cellmesh.protocol.core.records import SESSION_ID_BITS
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT
 from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
-from cellmesh.protocol.wire.frames import Confirmations, FrameOrigin
+from cellmesh.protocol.wire.frames import (
+    JOINT_DIGEST_BITS,
+    Confirmations,
+    FrameOrigin,
+    JointConfirmations,
+)
 from cellmesh.protocol.wire.record_codec import NUMBER_ORDER, RecordContext, read_id, write_id
 
 NEIGHBOUR_COUNT = 3  # A report has a bit for each of so many addresses before its sender's.
@@ -26,25 +31,44 @@ def _create_context(origin: FrameOrigin) -> RecordContext:
     return RecordContext(origin.sender, origin.session_id, 0, None)
 
 
-def _write_report(writer: BitWriter, item: Confirmations, sender: int) -> None:
-    """Most fixes fit beside this only since it has no flag for an implied field."""
-    others = list_addresses(item.mask & ~get_neighbour_mask(sender))
-    assert item.mask >> sender & 1 and len(others) <= MAX_CARRIED_COUNT, f"{sender=} has {item=}"
+def _write_members(writer: BitWriter, mask: int, sender: int) -> None:
+    others = list_addresses(mask & ~get_neighbour_mask(sender))
+    assert mask >> sender & 1 and len(others) <= MAX_CARRIED_COUNT, f"{sender=} has {mask=}"
     writer.write_unsigned(len(others))
-    for address in (item.message_id.sender, *others):
+    for address in others:
         writer.write_bits(address, ADDRESS_BITS)
-    writer.write_bits(item.message_id.session_id, SESSION_ID_BITS)
-    writer.write_unsigned(item.message_id.number - 1, NUMBER_ORDER)
-    bits = item.mask << NEIGHBOUR_COUNT >> sender
+    bits = mask << NEIGHBOUR_COUNT >> sender
     writer.write_bits(bits % (1 << NEIGHBOUR_COUNT), NEIGHBOUR_COUNT)
 
 
-def _read_report(reader: BitReader, other_count: int, sender: int) -> Confirmations:
-    owner, *others = (reader.read_bits(ADDRESS_BITS) for _ in range(1 + other_count))
-    session_id, number = reader.read_bits(SESSION_ID_BITS), reader.read_unsigned(NUMBER_ORDER) + 1
+def _read_members(reader: BitReader, other_count: int, sender: int) -> int:
+    others = {reader.read_bits(ADDRESS_BITS) for _ in range(other_count)}
     bits = 1 << NEIGHBOUR_COUNT | reader.read_bits(NEIGHBOUR_COUNT)
-    mask = bits << sender >> NEIGHBOUR_COUNT | create_mask(set(others))
+    return bits << sender >> NEIGHBOUR_COUNT | create_mask(others)
+
+
+def _write_report(writer: BitWriter, item: Confirmations, sender: int) -> None:
+    """Most fixes fit beside this only since it has no flag for an implied field."""
+    _write_members(writer, item.mask, sender)
+    writer.write_bits(item.message_id.sender, ADDRESS_BITS)
+    writer.write_bits(item.message_id.session_id, SESSION_ID_BITS)
+    writer.write_unsigned(item.message_id.number - 1, NUMBER_ORDER)
+
+
+def _read_report(reader: BitReader, other_count: int, sender: int) -> Confirmations:
+    mask, owner = _read_members(reader, other_count, sender), reader.read_bits(ADDRESS_BITS)
+    session_id, number = reader.read_bits(SESSION_ID_BITS), reader.read_unsigned(NUMBER_ORDER) + 1
     return Confirmations(MessageId(owner, session_id, number), mask)
+
+
+def write_joint_confirmations(writer: BitWriter, item: JointConfirmations, sender: int) -> None:
+    _write_members(writer, item.mask, sender)
+    writer.write_bits(item.digest, JOINT_DIGEST_BITS)
+
+
+def read_joint_confirmations(reader: BitReader, sender: int) -> JointConfirmations:
+    mask = _read_members(reader, reader.read_unsigned(0, MAX_CARRIED_COUNT), sender)
+    return JointConfirmations(reader.read_bits(JOINT_DIGEST_BITS), mask)
 
 
 def write_confirmations(writer: BitWriter, item: Confirmations, origin: FrameOrigin) -> None:

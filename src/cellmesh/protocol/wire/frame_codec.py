@@ -10,7 +10,12 @@ from cellmesh.protocol.core.rows import TICK_US
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT, Network
 from cellmesh.protocol.wire.bits import MAX_UNSIGNED, BitReader, BitWriter, MalformedFrameError
-from cellmesh.protocol.wire.confirmation_codec import read_confirmations, write_confirmations
+from cellmesh.protocol.wire.confirmation_codec import (
+    read_confirmations,
+    read_joint_confirmations,
+    write_confirmations,
+    write_joint_confirmations,
+)
 from cellmesh.protocol.wire.frames import (
     FINGERPRINT_BITS,
     SENDER_CHECK_BITS,
@@ -23,6 +28,7 @@ from cellmesh.protocol.wire.frames import (
     Fragment,
     FrameOrigin,
     Item,
+    JointConfirmations,
     LivenessSet,
     PeerMarker,
     Reservation,
@@ -67,6 +73,7 @@ PURPOSES: dict[type, Purpose] = {
     Congestion: Purpose.SCHEDULING,
     PeerMarker: Purpose.REPAIR,
     CallMarker: Purpose.MESSAGES,
+    JointConfirmations: Purpose.MESSAGES,
 }
 ITEM_TYPES = tuple(PURPOSES)
 AGE_UNIT_US = 4 * SECOND_US  # Times are rounded down to multiples, so hops add no further error.
@@ -204,6 +211,8 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
             items.append(item_type())
         elif item_type is Confirmations:
             items.append(read_confirmations(reader, origin))
+        elif item_type is JointConfirmations:
+            items.append(read_joint_confirmations(reader, origin.sender))
         elif item_type is Summary:
             items.append(read_summary(reader, origin))
         elif item_type is Filter:
@@ -267,6 +276,8 @@ class FrameBody:
                 writer.write_bits(item.address, ADDRESS_BITS)
             case Confirmations():
                 write_confirmations(writer, item, origin)
+            case JointConfirmations():
+                write_joint_confirmations(writer, item, origin.sender)
             case Summary():
                 write_summary(writer, item, origin)
             case Filter():

@@ -11,6 +11,7 @@ from cellmesh.protocol.provisioning import ADDRESS_BITS
 from cellmesh.protocol.values import MessageId
 
 FINGERPRINT_BITS = 32  # Of a record's fingerprint, in an acknowledgement and in a fragment.
+JOINT_DIGEST_BITS = 40
 PREDECESSOR_COUNT = 3  # Of the addresses before a report's sender. Their fixes fill its slot.
 LIVENESS_STEP_US = 2 * TICK_US
 SENDER_CHECK_BITS = 2
@@ -52,6 +53,13 @@ class Confirmations(NamedTuple):
     message_id: MessageId
     mask: int
     is_request: bool = False
+
+
+class JointConfirmations(NamedTuple):
+    """In a report: the addresses in `mask` have each of several messages."""
+
+    digest: int  # The XOR of the hashes of their ids.
+    mask: int
 
 
 class Reservation(NamedTuple):
@@ -149,6 +157,7 @@ Item = (
     Update
     | Acknowledgement
     | Confirmations
+    | JointConfirmations
     | Reservation
     | Congestion
     | PeerMarker
