@@ -8,7 +8,7 @@ import statistics
 from functools import lru_cache
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from cellmesh.protocol.access.neighbours import PATH_LOSS_DB_PER_DECADE, Neighbour
 from cellmesh.protocol.access.sites import assign_colours
@@ -20,8 +20,17 @@ from cellmesh.protocol.core.store import RecordStore
 
 CAPTURE_DB = 6
 READER_LOSS_DB = 20  # A handheld's antenna is a tenth as high as a repeater's.
-SPREAD_DB = 5  # The logistic scale of the shadowing and fading of two links.
+READER_SPREAD_DB = 5  # The logistic scale of the shadowing and fading of two links.
+REPEATER_SPREAD_DB = 3  # Less, because a zone has readers at many distances but one repeater.
 MAX_RECEPTION_SHARE = 0.95
+SHARE_DECIMALS = 3  # Processors differ in the last bits of a logarithm, which must not order rows.
+# Of the readers that are nearer to an author than the first relay heard with its row or record.
+# The others got it from the turns that brought it to that relay.
+UPSTREAM_MISS_SHARE = 0.4
+
+
+def _square_lengths(vectors: NDArray[np.complex128]) -> NDArray[np.float64]:
+    return vectors.real**2 + vectors.imag**2
 
 
 @lru_cache(maxsize=16)
@@ -48,7 +57,11 @@ class Coverage:
         self._store = store
         self.points = np.zeros(len(grid.repeaters), complex)  # By zone, on the position grid.
         self.zones: dict[int, int] = {}  # By repeater. Empty while there is no estimate.
-        self.shares = np.zeros((len(self.points),) * 2)  # By the sender's zone and the reader's.
+        self.own_zone = 0
+        # By the sender's zone and the receiver's: the squared distance, and the reception shares.
+        self.site_distances, self.shares, self.repeater_shares = np.zeros(
+            (3, len(self.points), len(self.points))
+        )
 
     def update_shares(self, relays: dict[int, Neighbour]) -> None:
         """The margins of `relays` give the range."""
@@ -60,11 +73,28 @@ class Coverage:
         sites = tuple(filter(None, (cells[key] for key in zones)))
         gains, partner_gains = _compute_gains(sites, self._grid.colour_count)
         own_gains = dict(zip(zones, gains[list(zones).index(self._address)], strict=True))
-        noise_gain = 10 ** (READER_LOSS_DB / 10) * statistics.median(
+        noise_gain = statistics.median(
             own_gains[key] / 10 ** (relays[key].margin_db / 10) for key in relays.keys() & zones
         )
-        margins_db = 10 * np.log10(gains / (noise_gain + 10 ** (CAPTURE_DB / 10) * partner_gains))
-        indexes = list(zones.values())
+        self.own_zone, indexes = zones[self._address], list(zones.values())
         self.points[indexes] = [complex(*site.value) * self._site_unit_cells for site in sites]
-        shares = MAX_RECEPTION_SHARE / (1 + np.exp(-margins_db / SPREAD_DB))
-        self.shares[np.ix_(indexes, indexes)] = shares
+        self.site_distances = self.compute_squared_distances(self.points)
+        for shares, loss_db, spread_db in (
+            (self.shares, READER_LOSS_DB, READER_SPREAD_DB),
+            (self.repeater_shares, 0, REPEATER_SPREAD_DB),
+        ):
+            min_gains = 10 ** (loss_db / 10) * noise_gain + 10 ** (CAPTURE_DB / 10) * partner_gains
+            odds = np.exp(10 * np.log10(min_gains / gains) / spread_db)
+            shares[np.ix_(indexes, indexes)] = (MAX_RECEPTION_SHARE / (1 + odds)).round(
+                SHARE_DECIMALS
+            )
+
+    def compute_squared_distances(self, points: ArrayLike) -> NDArray[np.float64]:
+        """Return those of `points` from each site, which is the last axis."""
+        return _square_lengths(np.asarray(points, complex)[..., None] - self.points)
+
+    def count_points(self, points: list[complex]) -> NDArray[np.float64]:
+        """Return how many of `points` each zone has."""
+        zones = np.array(list(self.zones.values()))
+        nearest = zones[self.compute_squared_distances(points)[:, zones].argmin(1)]
+        return np.bincount(nearest, minlength=len(self.points)).astype(float)

@@ -161,7 +161,8 @@ class FrameDispatcher:
         if frame.origin.is_turn:
             if not (is_local := self._is_local_turn(frame.origin.sender)):
                 uplink.voucher.note_set(item)
-            uplink.reporter.note_set(item, is_local)
+            margin_db = self._neighbours[frame.origin.sender].margin_db
+            uplink.reporter.note_set(item, is_local, margin_db, frame.origin.time_us)
 
     def _receive_reservation(self, address: int, frame: Frame, now_us: int) -> None:
         if frame.origin.is_turn:

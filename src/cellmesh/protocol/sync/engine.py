@@ -245,7 +245,7 @@ class Gossip:
         self._offers.relay_count = len(self._neighbours.list_relays(now_us))
         self.uplink.confirmations.relay_count = self._offers.relay_count
         margins_db = self._backbone.list_repeater_margins(now_us)
-        self._window.calls.margin_db = max(margins_db, default=0)
+        self._window.calls.margin_db = self.uplink.reporter.best_margin_db = max(margins_db, default=0)
         is_dense = len(margins_db) > MAX_SPARSE_COUNT
         self.uplink.reporter.has_many_repeaters = self._liveness.has_many_repeaters = is_dense
         self._peers.is_enabled = is_dense and not self._backbone.is_relay

@@ -11,13 +11,16 @@ from dataclasses import dataclass, field
 
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.core.records import Key, Message, Receipt, Record, is_urgent
-from cellmesh.protocol.sync.direction import Heading
+from cellmesh.protocol.sync.record_spread import RecordSpread
 
 PATH_SEND_COUNT = 14
 MIN_PATH_RETRY_COUNT = 2
 URGENT_EXPOSURE = 6.0  # Twice the limit of a message.
 FRONT_EXPOSURE = 0.7  # Below this, no near relay has sent the record, so its spread ends here.
-ASTRAY_SHARE = 0.5  # Of its limit, for a message that only fills the stores of other relays.
+FRONT_VALUE = 6  # The same for the value of a send.
+AGEING_SCALE = 1.0
+KEEP_DELIVERED = 1
+AGE_WEIGHT = 0.0
 FRESH_ROUNDS = 20  # A pushed record that is younger than this goes before the answers.
 
 
@@ -38,12 +41,17 @@ class QueuedItem:
     retry_count: float = 0  # How often it may yet be sent for the peers that are not holders.
     has_had_window: bool = False
     offset: int = 0  # Of its next fragment.
-    heading: Heading | None = None
+    spread: RecordSpread | None = None  # If there is one, its value stands for the exposure.
 
     @property
-    def is_astray(self) -> bool:
-        """A send by this relay would bring it no nearer to its readers."""
-        return self.heading is not None and self.demand <= 0 and not self.heading.is_useful()
+    def missing_exposure(self) -> float:
+        if self.spread is None:
+            return self.limit - self.exposure
+        return math.log(self.spread.value) if self.spread.value > 1 else 0
+
+    @property
+    def is_at_front(self) -> bool:
+        return self.spread.value >= FRONT_VALUE if self.spread else self.exposure < FRONT_EXPOSURE
 
     @property
     def is_repeat(self) -> bool:
@@ -52,7 +60,8 @@ class QueuedItem:
 
 
 class GossipQueue:
-    def __init__(self, grid: SlotGrid) -> None:
+    def __init__(self, address: int, grid: SlotGrid) -> None:
+        self._address = address
         self._round_us = grid.round_us
         # A relay misses most sends of distant relays, so this time counts as one exposure.
         self._ageing_us = grid.spread_us
@@ -101,6 +110,13 @@ class GossipQueue:
     def remove_item(self, key: Key) -> None:
         self._items.pop(key, None)
 
+    def note_delivery(self, key: Key) -> None:
+        """Take a receipt of the message. Other repeaters would request it if it were dropped."""
+        if KEEP_DELIVERED and (item := self._items.get(key)) is not None and item.spread and item.demand <= 0:
+            item.spread.note_delivery()
+        else:
+            self.remove_item(key)
+
     def note_holder(self, key: Key, holder: int) -> None:
         if (item := self._items.get(key)) is not None:
             item.holders.add(holder)
@@ -115,14 +131,16 @@ class GossipQueue:
             item.exposure += exposure
             item.demand -= exposure
             item.is_overheard |= exposure > 0
-            if item.heading and exposure:
-                item.heading.note_send(sender)
+            if item.spread:
+                item.spread.note_frame(sender if exposure else -1, 1)
             self.note_holder(record.key, sender)
 
     def note_send(self, item: QueuedItem, share: float) -> None:
         """Take this relay's send of that share of the record's bytes."""
         item.exposure += share
         item.retry_count -= share
+        if item.spread:
+            item.spread.note_frame(self._address, share)
         if not item.offset:  # Last, so that a repeat starves no other item.
             item.demand, item.is_sent, item.is_lost = item.demand - 1, True, False
             self._items[item.record.key] = self._items.pop(item.record.key)
@@ -173,8 +191,7 @@ class GossipQueue:
         fresh_items, other_items = [], []
         for key, item in list(self._items.items()):
             is_sole_copy = item.is_pushed and not item.is_overheard
-            is_at_front = item.is_pushed and item.exposure < FRONT_EXPOSURE
-            is_at_front |= item.heading is not None and not (item.is_sent or item.is_astray)
+            is_at_front = item.is_pushed and item.is_at_front
             is_at_front &= isinstance(item.record, Message) and item.limit > 1
             if not item.is_sent and (is_sole_copy or is_at_front or self._is_needed_on_path(item)):
                 item.queued_us = now_us  # No other node may send it, so it waits for room.
@@ -185,8 +202,7 @@ class GossipQueue:
             if not (
                 item.demand > 0
                 or item.offset
-                or item.limit * (ASTRAY_SHARE if item.is_astray else 1) - item.exposure
-                > waited_us / self._ageing_us
+                or item.missing_exposure > waited_us / self._ageing_us / (AGEING_SCALE if item.spread else 1)
                 or (is_awaiting_relay and waited_us < self._retry_timeout_us)
             ):
                 del self._items[key]
@@ -197,11 +213,10 @@ class GossipQueue:
         fresh_items.sort(
             key=lambda item: (
                 not (item.is_lost or item.offset),
-                item.is_astray,
                 item.is_repeat,
                 isinstance(item.record, Receipt) and self.has_parallel_paths(),
-                item.exposure >= FRONT_EXPOSURE and self.has_parallel_paths(),
-                item.exposure - item.limit,
+                not item.is_at_front and self.has_parallel_paths(),
+                -item.missing_exposure + AGE_WEIGHT * max(item.fresh_until_us - now_us, -200e6) / self._ageing_us * (item.spread is not None),
             )
         )
         other_items.sort(key=lambda item: item.is_repeat)
@@ -234,8 +249,8 @@ def _interleave_owners(items: list[QueuedItem]) -> list[QueuedItem]:
     """Return `items` in round robin among their owners, so that no backlog delays other owners."""
     counts: Counter[tuple[int, bool]] = Counter()
 
-    def count_owner_items(item: QueuedItem) -> tuple[bool, bool, int]:
+    def count_owner_items(item: QueuedItem) -> tuple[bool, int]:
         counts[item.record.owner, item.is_repeat] += 1
-        return item.is_repeat, item.is_astray, counts[item.record.owner, item.is_repeat]
+        return item.is_repeat, counts[item.record.owner, item.is_repeat]
 
     return sorted(items, key=count_owner_items)

@@ -25,7 +25,6 @@ from cellmesh.protocol.core.records import (
 )
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.acknowledgements import PendingAcknowledgements
-from cellmesh.protocol.sync.direction import create_heading
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame
 from cellmesh.protocol.sync.index import list_topics
@@ -37,6 +36,7 @@ from cellmesh.protocol.sync.queue import (
     QueuedItem,
     sort_messages,
 )
+from cellmesh.protocol.sync.record_spread import create_spread
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
 from cellmesh.protocol.sync.summaries import RECENT_AGE_US
@@ -78,6 +78,7 @@ MAX_HEADER_COUNT = 8  # With an answer.
 PUSHED_HEADER_SHARE = 0.5  # Of the pushes, for each further header.
 REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pushed records.
 MAX_WHOLE_SHARE = 0.45  # Of a turn. A longer record may be sent in fragments.
+RECENT_SHARE = 0.5
 IDLE_SUMMARY_COUNT = 4
 PARALLEL_SUMMARY_SCORE = 16  # Among many relays, a summary of this score goes in every turn.
 OWN_RECORD_COUNT = 8  # So many of this node's unacknowledged records are queued at a time.
@@ -110,7 +111,7 @@ class Relay:
         self._answer_budget_bits = ANSWER_CAPACITY_TURNS * self._turn_bits
         self._relay_count = 0  # The others that this one hears.
         self._unsent_message_count = 0  # Those that the last turn left.
-        self.queue = GossipQueue(grid)
+        self.queue = GossipQueue(context.address, grid)
         self.acknowledgements = PendingAcknowledgements(state.store)
         self.grants = WindowGrants(grid)
         self.coverage = Coverage(context, grid, state.store)
@@ -189,7 +190,7 @@ class Relay:
             for message in filter(
                 record.covers_message, store.rings.get(record.owner, {}).values()
             ):
-                queue.remove_item(message.key)
+                queue.note_delivery(message.key)
             self._repair.summarizer.note_change(record.recipient, DISTANT_PAST_US)
         elif isinstance(record, Cell) and record.kind == END:
             self._end_repeats_us[record] = created_us + END_REPEAT_INTERVAL_US
@@ -203,7 +204,9 @@ class Relay:
         # An earlier message may arrive after the urgent one, whose readers then wait for it.
         has_priority = is_urgent(record) or queue.has_urgent_successor(record)
         item = queue.push_record(record, limit, created_us, now_us, has_priority)
-        item.heading = create_heading(self._context, store, self.coverage, record)
+        is_estimated = self.coverage.zones and limit > OLD_EXPOSURE and not has_priority
+        if is_estimated and not isinstance(record, Cell):
+            item.spread = create_spread(self._context, store, self.coverage, record)
 
     def offer_record(self, record: Record, demand: float, now_us: int) -> None:
         if (
@@ -309,7 +312,8 @@ class Relay:
         if self.queue.has_parallel_paths() and not is_idle:
             min_score = PARALLEL_SUMMARY_SCORE * rng.random()
         topics = self._list_topics(now_us)
-        repair.summarizer.add_recent_summary(body, topics, now_us)
+        if RECENT_SHARE == 1 or not self.coverage.zones or rng.random() < RECENT_SHARE:
+            repair.summarizer.add_recent_summary(body, topics, now_us)
         repair.summarizer.add_summaries(body, topics, summary_count, min_score, now_us)
         if rng.random() * (1 + self._relay_count) < (1 if is_idle else 0.25):
             repair.add_sweep(body, min(due_bits, int(body.free_bits * (1 - REQUEST_SHARE))))
@@ -433,8 +437,6 @@ class Relay:
             if body.add_item(update, item_purpose, item_reserve_bits):
                 item.offset = 0
                 self.queue.note_send(item, 1)
-                if item.heading:
-                    item.heading.note_send(self._context.address)
                 if isinstance(item.record, Message):
                     self._add_headers(body, item.record, item_purpose, item_reserve_bits)
             elif body.count_bits(update) > max_whole_bits and (

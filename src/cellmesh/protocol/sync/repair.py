@@ -228,7 +228,9 @@ class Repair:
         for each in ring:
             self._offer_record(each._replace(body=None), demand, now_us)
 
-    def add_requests(self, body: FrameBody, reserved_bits: int, now_us: int) -> None:
+    def add_requests(
+        self, body: FrameBody, reserved_bits: int, now_us: int, is_mail_only: bool = False
+    ) -> None:
         """Add the requests that are due and fit, those for mail first."""
         if now_us < self.held_until_us:
             return
@@ -242,7 +244,7 @@ class Repair:
         due_us = self._topics_due_us
         # A topic that has waited for a lap goes first, so that mail cannot starve it.
         for topic in sorted(due_us, key=lambda each: due_us[each] + (each < 0) * self._grid.lap_us):
-            if due_us[topic] <= now_us:
+            if due_us[topic] <= now_us and (topic >= 0 or not is_mail_only):
                 self._add_filters(body, topic, reserved_bits, now_us)
         self.unanswered_count += len(body.items) > item_count
 

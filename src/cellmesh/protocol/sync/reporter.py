@@ -20,6 +20,10 @@ MIN_RETRY_ROW_COUNT = 100  # With fewer in a lap's turns, a captured report may 
 FULL_ROW_GROUP_SIZE = 16  # So many successive owners share the cycle of their full rows.
 FIRST_SET_US = (MAX_AGE_STEPS + 2) * LIVENESS_STEP_US  # In a cold start, most echoes come by then.
 SPREAD_US = 2 * LIVENESS_STEP_US  # Of evidence, to the weakest readers of a large mesh.
+STRICT_OMISSION = 1
+FULL_FIX = 1
+FAR_AGE_STEPS = 0
+NEAR_MARGIN_DB = 10
 IDLE_TIMEOUT_US = TICK_US + TICK_US // 4  # Without a fix for this long, the client has stopped.
 
 
@@ -35,7 +39,8 @@ class Reporter:
         self._heartbeat_tick_count = round(interval_us / TICK_US + 0.5)
         self._echoed_tick = -1
         self._sent_ticks: deque[int] = deque(maxlen=GONE_TIMEOUT_US // TICK_US)
-        self._omitted_tick = -1  # Of the newest liveness set that has omitted this owner.
+        self.best_margin_db = 0.0
+        self._omitted_tick = 7  # Of the newest liveness set that has omitted this owner.
         self.has_many_repeaters = False  # Their turns may have no room for echoes.
         self._propagated_tick = -1  # The same, without the echoes that may not have left this area.
         self._predecessor_reports: dict[int, tuple[Row, int]] = {}
@@ -50,6 +55,10 @@ class Reporter:
         self.unechoed_row: Row | None = None  # The last report.
 
     def start_cycle(self, slot: int) -> None:
+        sent = self.unechoed_row
+        if FULL_FIX and self.has_many_repeaters and sent is not None and sent.form is Form.FULL:
+            # Turns may have no room for echoes, and a full row leaves none for the predecessors.
+            self._is_full_row_due &= self._echoed_tick < sent.tick and FULL_FIX < 2
         # Staggered by address: by each owner's own timer, full rows would coincide.
         phase = self._grid.get_cycle(self._address, slot) + self._address // FULL_ROW_GROUP_SIZE
         self._is_full_row_due |= phase % self._full_row_cycle_count == 0 or self._is_full_row_lost
@@ -126,8 +135,8 @@ class Reporter:
         if not is_local:
             self._propagated_tick = max(self._propagated_tick, tick)
 
-    def note_set(self, item: LivenessSet, is_local: bool) -> None:
-        """Take a relay's liveness set."""
+    def note_set(self, item: LivenessSet, is_local: bool, margin_db: float, mesh_us: int) -> None:
+        """Take a liveness set from a relay's turn at `mesh_us`."""
         lag = 0 if item.mask >> self._address & 1 else dict(item.exceptions).get(self._address)
         step_tick_count = LIVENESS_STEP_US // TICK_US
         if lag or item.mask >> self._address & 1:
@@ -135,7 +144,17 @@ class Reporter:
         if not item.mask >> self._address & 1 and (
             lag is not None or self._address >= self._grid.owner_count
         ):
-            self._omitted_tick = max(self._omitted_tick, item.step * step_tick_count)
+            tick, end_tick = item.step * step_tick_count, (mesh_us - self._grid.round_us) // TICK_US
+            # A near relay would have captured the frame, and needs no time to learn of it.
+            if not STRICT_OMISSION or (
+                margin_db > self.best_margin_db - NEAR_MARGIN_DB
+                and any(tick <= each < end_tick for each in self._sent_ticks)
+                and tick > self._echoed_tick
+            ):
+                tick += SAFE_AGE_STEPS * step_tick_count
+            else:
+                tick += FAR_AGE_STEPS * step_tick_count
+            self._omitted_tick = max(self._omitted_tick, tick)
 
     def note_report(self, rows: tuple[Row, ...], now_us: int) -> None:
         for row in rows:
@@ -195,7 +214,7 @@ class Reporter:
         """Among many relays, a missing echo may mean overload, so only a set proves a loss."""
         tick = self._state.get_row(self._address, Form.HEARTBEAT, now_us).tick
         if self.has_many_repeaters:
-            tick = min(tick, self._omitted_tick + SAFE_AGE_STEPS * LIVENESS_STEP_US // TICK_US)
+            tick = min(tick, self._omitted_tick)
         return max(0, tick - self._echoed_tick)
 
     def _get_echoed_telemetry(self) -> Cell | None:

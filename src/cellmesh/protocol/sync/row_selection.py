@@ -62,7 +62,7 @@ class RowSelector:
         self._address = context.address
         self._grid = grid
         self._state = state
-        self._spread = RowSpread(context.address, coverage)
+        self._spread = RowSpread(coverage)
         self._lags = [[DUE_LAG] * MAX_NODE_COUNT for _ in Form]
         self._min_heartbeat_lags = np.zeros(MAX_NODE_COUNT)
         # Evidence is needed a few times in the timeout, however short the cycle is.

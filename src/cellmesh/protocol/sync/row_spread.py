@@ -7,18 +7,13 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from cellmesh.protocol.access.coverage import Coverage
+from cellmesh.protocol.access.coverage import UPSTREAM_MISS_SHARE, Coverage
 from cellmesh.protocol.core.rows import Form, Row
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 
-# Of the readers that are nearer to an owner than the first relay heard with its row. The others
-# got it from the turns that brought it to that relay.
-UPSTREAM_MISS_SHARE = 0.4
-
 
 class RowSpread:
-    def __init__(self, address: int, coverage: Coverage) -> None:
-        self._address = address
+    def __init__(self, coverage: Coverage) -> None:
         self._coverage = coverage
         # By form, owner and zone. Only their ratios matter, so each row has a weighted mean of 1.
         self._miss_shares = np.ones((len(Form), MAX_NODE_COUNT, len(coverage.points)), np.float32)
@@ -35,10 +30,10 @@ class RowSpread:
         if zone is None:
             return None
         addresses = [row.address for row in rows]
-        weights = coverage.shares[coverage.zones[self._address]]
+        weights = coverage.shares[coverage.own_zone]
         old_shares = self._miss_shares[:, addresses]
         new_shares = old_shares * (1 - coverage.shares[zone])
-        factors = new_shares @ weights / weights.sum()
+        factors = (new_shares * weights).sum(-1) / weights.sum()
         is_sent = np.arange(len(Form))[:, None] <= [row.form for row in rows]
         self._miss_shares[:, addresses] = np.where(
             is_sent[..., None], new_shares / factors[..., None], old_shares
@@ -51,7 +46,7 @@ class RowSpread:
         shares = np.ones((len(new_rows), len(self._coverage.points)), np.float32)
         if zone is not None:
             points = [complex(*row.position.value) if row.position else np.nan for row in new_rows]
-            distances = abs(self._coverage.points - np.array(points)[:, None])
+            distances = self._coverage.compute_squared_distances(points)
             shares[distances < distances[:, zone, None]] = UPSTREAM_MISS_SHARE
         for row, row_shares in zip(new_rows, shares, strict=True):
             self._miss_shares[: row.form + 1, row.address] = row_shares

@@ -28,6 +28,7 @@ from cellmesh.protocol.wire.frames import (
     TurnUsage,
 )
 
+MAIL_BYPASS = 0
 MAX_TOKEN_COUNT = 3  # One request for each of a radio's usual topics: its own, a crew's and #all.
 MAIL_REQUEST_COUNT = 3  # For one token: one for each topic in a cycle. MAX_MAIL_SHARE bounds them.
 MAX_EXTRA_SHARE = 0.12  # Of the frames in report slots. Each extra frame may destroy a report.
@@ -267,6 +268,8 @@ class Uplink:
         has_mail_requests = self._has_mail_requests(now_us)
         has_mail = is_extra and (bool(receipts) or has_mail_requests)
         is_due = not is_extra or now_us >= self._retry_us
+        if has_mail_requests and reporter.has_many_repeaters and not is_extra:
+            self._repair.add_requests(body, 0, now_us, is_mail_only=True)  # No admission delays it.
         if is_due and not has_mail and (own_row := reporter.choose_row(now_us)) is not None:
             reporter.unechoed_row = own_row
             if not is_extra:
@@ -349,7 +352,7 @@ class Uplink:
             return False
         # A radio that hears only one congested relay would otherwise never request its mail.
         is_mail = self._has_mail_requests(now_us)
-        return (is_mail and not self._is_overloaded) or self.admission.is_admitted(is_mail)
+        return (MAIL_BYPASS and is_mail and not self._is_overloaded) or self.admission.is_admitted(is_mail)
 
     def _is_window_free(self, round_count: int, now_us: int) -> bool:
         return now_us > self._window_row_us + round_count * self._grid.round_us

@@ -1,0 +1,76 @@
+"""Which readers and repeaters still lack a message or a receipt, as one repeater estimates it.
+
+A send is worth the readers and the repeaters that it would be the first to reach. The records that
+are worth most go first, and one that is worth less than 1 is dropped. See journal/overload.md.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cellmesh.protocol.access.coverage import UPSTREAM_MISS_SHARE, Coverage
+from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.core.recipients import list_recipients
+from cellmesh.protocol.core.records import POSITION, Message, Receipt
+from cellmesh.protocol.core.store import RecordStore
+
+UNIT_READER_SHARE = 0.02  # A send that is the first to reach this share of the readers is worth 1,
+UNIT_REPEATER_COUNT = 1.5  # and so is one that is the first to reach so many repeaters.
+READER_COUNT_EXPONENT = 0.2  # Each reader that misses a message sends a request.
+RECEIPT_WEIGHT = 0.3  # Of a receipt's reader, who already knows that a relay has the message.
+AHEAD_SHARE = 0.2  # A zone to which no sender was as near counts so much, in range or not.
+UPSTREAM_REPEATER_MISS_SHARE = 0.1
+
+
+class RecordSpread:
+    def __init__(
+        self, coverage: Coverage, reader_shares: NDArray[np.float64], origin: complex | None
+    ) -> None:
+        """`reader_shares` is by zone, and `origin` is the position of the record's author."""
+        self._coverage = coverage
+        self._origin = origin  # None after the first frame.
+        self._reader_misses = reader_shares
+        self._repeater_misses = np.ones(len(reader_shares))
+        self._repeater_misses[coverage.own_zone] = 0
+        self._is_ahead = np.ones(len(reader_shares), bool)
+        self.value = self._compute_value()
+
+    def note_frame(self, sender: int, share: float) -> None:
+        """Take a turn that had this `share` of the record's bytes, or a radio's frame."""
+        coverage, origin, self._origin = self._coverage, self._origin, None
+        if (zone := coverage.zones.get(sender)) is None:
+            return
+        if origin is not None:
+            distances = coverage.compute_squared_distances(origin)
+            is_upstream = distances < distances[zone]
+            self._reader_misses[is_upstream] *= UPSTREAM_MISS_SHARE
+            self._repeater_misses[is_upstream] *= UPSTREAM_REPEATER_MISS_SHARE
+        self._reader_misses *= 1 - share * coverage.shares[zone]
+        self._repeater_misses *= 1 - share * coverage.repeater_shares[zone]
+        self._repeater_misses[zone] = 0
+        self._is_ahead &= coverage.site_distances[coverage.own_zone] < coverage.site_distances[zone]
+        self.value = self._compute_value()
+
+    def note_delivery(self) -> None:
+        self._reader_misses[:] = 0
+        self.value = self._compute_value()
+
+    def _compute_value(self) -> float:
+        coverage, zone = self._coverage, self._coverage.own_zone
+        shares = np.maximum(coverage.shares[zone], AHEAD_SHARE * self._is_ahead)
+        reader_share = (self._reader_misses * shares).sum()
+        repeater_count = (self._repeater_misses * coverage.repeater_shares[zone]).sum()
+        return float(reader_share / UNIT_READER_SHARE + repeater_count / UNIT_REPEATER_COUNT)
+
+
+def create_spread(
+    context: NodeContext, store: RecordStore, coverage: Coverage, record: Message | Receipt
+) -> RecordSpread:
+    """A reader without a known position is as likely to be in any zone."""
+    positions, recipients = store.cells[POSITION], list_recipients(context.network, record.recipient)
+    authors, readers = ((record.owner,), recipients)[:: 1 if isinstance(record, Message) else -1]
+    points = [complex(*cell.value) for each in readers if (cell := positions[each]) is not None]
+    counts = coverage.count_points(points)
+    counts += max(len(readers) - len(points), not points) / len(counts)
+    weight = max(1, len(readers)) ** READER_COUNT_EXPONENT if isinstance(record, Message) else RECEIPT_WEIGHT
+    origin = next((positions[each] for each in authors), None)
+    return RecordSpread(coverage, counts * weight / counts.sum(), origin and complex(*origin.value))
