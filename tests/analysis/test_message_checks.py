@@ -170,6 +170,24 @@ def test_gap_notice_from_number_0_includes_what_was_recovered_within_its_range(
     assert count_violations(history) == expected
 
 
+@pytest.mark.parametrize(("sender", "reader"), [(0, 1), (1, 0)])
+@pytest.mark.parametrize("is_connected", [False, True])
+def test_range_of_a_gap_notice_does_not_depend_on_the_addresses(
+    history, sender, reader, is_connected
+):
+    lost = history.send(sender, 10, f"node-{reader}")
+    history.hold(2, 11, lost)
+    history.acknowledge(12, lost)
+    history.restart(sender, 13, "wipe")
+    history.hold(sender, 15, lost)
+    skipped, later = (history.send(sender, time_s, f"node-{reader}") for time_s in (16, 17))
+    history.add_action(20, "partition", sender if is_connected else reader)
+    history.notice_gap(reader, 30, (*skipped[:2], 0), skipped)
+    history.deliver(reader, 30, later)
+    history.add_action(40, "heal")
+    assert count_violations(history) == ({"avoidable_gap_notice": 1} if is_connected else {})
+
+
 @pytest.mark.parametrize("is_synced", [True, False])
 def test_skipped_message_is_a_silent_loss(history, is_synced):
     history.send(0, 10, is_synced=is_synced)

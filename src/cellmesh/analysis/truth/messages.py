@@ -98,7 +98,6 @@ class _Disk:
     newest_orders: dict[int, int] = field(default_factory=dict)  # In the inbox, by sender.
     noticed_us: dict[Message, int] = field(default_factory=dict)
     resets: list[ResetNotice] = field(default_factory=list)
-    known_own_messages: int = 0
 
     def copy(self) -> "_Disk":
         return _Disk(*(copy.copy(getattr(self, each.name)) for each in fields(self)))
@@ -118,8 +117,8 @@ class MessageLedger:
         self.resets: defaultdict[tuple[int, int], list[ResetNotice]] = defaultdict(list)
         self.by_session: defaultdict[tuple[int, int], list[Message]] = defaultdict(list)
         self._read_sends(history)
+        self._read_known_predecessors(history)
         disk_events = history.iterate_events(
-            EventType.MESSAGE_SENT,
             EventType.MESSAGE_SYNCED,
             EventType.MESSAGE_EVICTED,
             EventType.MESSAGE_DELIVERED,
@@ -226,6 +225,29 @@ class MessageLedger:
             or (is_continued and message.number <= min(first.number - 1, last_number))
         ]
 
+    def _read_known_predecessors(self, history: History) -> None:
+        """The range of a gap notice depends on them, so this precedes the replay of any reader."""
+        events = history.iterate_events(
+            EventType.MESSAGE_SENT,
+            EventType.MESSAGE_SYNCED,
+            EventType.WIPE,
+            EventType.SNAPSHOT,
+            EventType.RESTORE,
+        )
+        for node, node_events in groupby(events, attrgetter("node")):
+            known_mask = snapshot_mask = 0
+            for event in node_events:
+                message = self.find_message(event) if event.owner == node else None
+                match event.type:
+                    case EventType.MESSAGE_SENT if message:
+                        message.known_predecessors = known_mask
+                    case EventType.MESSAGE_SYNCED if message:
+                        known_mask |= message.known_predecessors | 1 << message.order
+                    case EventType.SNAPSHOT:
+                        snapshot_mask = known_mask
+                    case EventType.WIPE | EventType.RESTORE:
+                        known_mask = snapshot_mask if event.type is EventType.RESTORE else 0
+
     def _read_confirmations(self, history: History) -> None:
         for event in history.iterate_events(
             EventType.MESSAGE_CONFIRMED, EventType.RECEIPT_RECEIVED
@@ -294,13 +316,8 @@ class _DiskReplay:
                 if message and event.type is EventType.MESSAGE_SYNCED:
                     self._disk.records[event.key] = message
                     self._hold_message(message, event.time_us)
-                    if message.sender == self._node:
-                        known = message.known_predecessors | 1 << message.order
-                        self._disk.known_own_messages |= known
             case EventType.MESSAGE_DELIVERED if message:
                 self._deliver_message(message, event)
-            case EventType.MESSAGE_SENT if message:
-                message.known_predecessors = self._disk.known_own_messages
             case EventType.GAP_NOTICED:
                 for missed in self._ledger.list_noticed_messages(event):
                     if missed not in self._disk.inbox:
