@@ -235,6 +235,44 @@ def test_gap_notice_needs_a_full_ring_or_no_holder(history, later_count, is_read
     assert (summary["safety_violation_counts"], summary["gap_notice_count"]) == (expected, 1)
 
 
+@pytest.mark.parametrize(
+    ("notice_s", "frames", "is_avoidable"),
+    [
+        (210, [], False),
+        (319, [], False),
+        (321, [], True),
+        (210, [(205, 2, [1])], True),
+        (210, [(204, 2, [0]), (205, 0, [1])], True),
+        (210, [(204, 0, [1]), (205, 2, [0])], False),
+        (210, [(15, 2, [1]), (211, 2, [1])], False),
+    ],
+)
+def test_gap_notice_is_avoidable_once_a_returned_holder_can_have_been_heard(
+    history, notice_s, frames, is_avoidable
+):
+    hidden, later = (history.send(0, time_s, "node-1") for time_s in (10, 11))
+    history.hold(2, 12, hidden)
+    history.add_action(20, "partition", 2)
+    history.restart(0, 30, "wipe")
+    history.add_action(200, "heal")
+    for frame in frames:
+        history.add_frame(*frame)
+    history.notice_gap(1, notice_s, hidden)
+    history.deliver(1, notice_s, later)
+    history.deliver(1, 400, hidden, is_late=True)
+    expected = {"avoidable_gap_notice": 1, "message_reordered": 1} if is_avoidable else {}
+    assert count_violations(history) == expected
+
+
+def test_unheard_holder_excuses_no_gap_notice_while_another_is_connected(history):
+    hidden = history.send(0, 10, "node-1")
+    history.hold(2, 12, hidden)
+    history.add_action(20, "partition", 0)
+    history.add_action(200, "heal")
+    history.notice_gap(1, 210, hidden)
+    assert count_violations(history) == {"avoidable_gap_notice": 1}
+
+
 def test_delivery_of_an_unknown_or_altered_message_is_reported(history):
     history.record(1, 11, "delivery", history.send(0, 10), "#all", "altered")
     history.record(2, 11, "delivery", (0, 1, 1), "#all", "invented")

@@ -106,11 +106,11 @@ def _check_resets(run: Run, log: ViolationLog) -> None:
 def _check_late_delivery(
     run: Run, delivery: LateDelivery, exemptions: InboxExemptions, log: ViolationLog
 ) -> None:
-    event, message, later_messages, _, noticed_us, resets = delivery
+    event, message, later_messages, overtaken_us, noticed_us, resets = delivery
     is_noticed = noticed_us < NEVER_US
     if event.is_late and (
         not later_messages
-        or run.ledger.was_off_channel(message, event.node, event.time_us)  # It was not due then.
+        or run.ledger.was_off_channel(message, event.node, overtaken_us)  # It was not due then.
         or (is_noticed and _find_available_holder(run, message, event.node, noticed_us) is None)
     ):
         return
@@ -164,7 +164,37 @@ def _find_available_holder(run: Run, message: Message, reader: int, noticed_us: 
     connected: list[int] = np.flatnonzero(
         (labels == labels[reader]) & (labels != INACTIVE)
     ).tolist()
-    return next((node for node in connected if message.is_held(node, noticed_us)), None)
+    holders = (node for node in connected if message.is_held(node, noticed_us))
+    return next(
+        (
+            node
+            for node in holders
+            if not _is_return_unheard(run, message, node, reader, noticed_us)
+        ),
+        None,
+    )
+
+
+def _is_return_unheard(run: Run, message: Message, holder: int, reader: int, time_us: int) -> bool:
+    """Return whether `holder` has just returned with `message`, and the reader cannot know that.
+
+    No chain of receptions then leads from it to the reader, whose inputs are those of a run in
+    which the holder never returns.
+    """
+    connected = run.connectivity.compute_pair_intervals(reader).connected
+    returned_us = int(connected.find_starts(holder, time_us))
+    if returned_us <= max(message.get_first_held_us(holder), time_us - SETTLED_CONNECTION_US):
+        return False
+    frames, receptions = run.history.frames, run.history.receptions
+    rows = frames["frame_id"].searchsorted(receptions["frame_id"])
+    ends_us = frames["end_us"][rows]
+    is_recent = (returned_us <= ends_us) & (ends_us <= time_us)
+    columns = (ends_us, frames["sender"][rows], receptions["receiver"])
+    informed_nodes = {holder}
+    for _, sender, receiver in sorted(zip(*(each[is_recent] for each in columns), strict=True)):
+        if sender in informed_nodes:
+            informed_nodes.add(receiver)
+    return reader not in informed_nodes
 
 
 def _check_skipped_messages(
@@ -175,7 +205,7 @@ def _check_skipped_messages(
     for message in reversed(messages):
         sender = message.sender
         is_destroyed = _is_destroyed(run, message)
-        for reader in message.readers.tolist():
+        for reader in sorted({*message.readers.tolist(), *message.cancelled_us}):
             if reader in message.delivered_us or reader in message.gap_noticed_us:
                 later_by_reader.setdefault(reader, []).append(message)
                 continue
@@ -183,6 +213,9 @@ def _check_skipped_messages(
             if not later_messages or is_destroyed:
                 continue
             skipped_us = later_messages[-1].get_resolved_us(reader)
+            passed_us = min(each.get_resolved_us(reader) for each in later_messages)
+            if run.ledger.was_off_channel(message, reader, passed_us):
+                continue
             overtaken_us = min(each.delivered_us.get(reader, NEVER_US) for each in later_messages)
             resets = run.ledger.resets.get((reader, sender), ())
             if exemptions.is_announced(

@@ -80,11 +80,11 @@ def _measure_message(
     periods: Sequence[QuietPeriod],
 ) -> MessageOutcome:
     readers, sent_us = message.readers, message.sent_us
-    delivered_us, noticed_us = (
+    delivered_us, noticed_us, cancelled_us = (
         np.array([times_us.get(reader, NEVER_US) for reader in readers.tolist()], np.int64)
-        for times_us in (message.delivered_us, message.gap_noticed_us)
+        for times_us in (message.delivered_us, message.gap_noticed_us, message.cancelled_us)
     )
-    resolved_us = np.minimum(delivered_us, noticed_us)
+    resolved_us = np.minimum(np.minimum(delivered_us, noticed_us), cancelled_us)
     is_timed = sent_us >= run.history.warmup_us
     is_eligible = is_timed & (pairs.settled.find_ends(readers, sent_us) >= sent_us + HOLD_US)
     is_left_out = is_timed & ~is_eligible

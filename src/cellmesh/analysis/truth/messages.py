@@ -12,10 +12,11 @@ import numpy as np
 
 from cellmesh.analysis.history.reading import NULL, Event, History
 from cellmesh.analysis.history.schema import EventType, MessageKey
-from cellmesh.analysis.intervals import NEVER_US, Integers, IntervalSet
+from cellmesh.analysis.intervals import NEVER_US, SECOND_US, Integers, IntervalSet
 from cellmesh.analysis.truth.roster import RosterHistory
 
 RING_SIZE = 128
+MIN_DUE_US = 120 * SECOND_US  # No delivery is counted if a roster change cancels it this soon.
 
 
 @dataclass(eq=False, slots=True)
@@ -39,6 +40,8 @@ class Message:
     is_urgent: bool = False
     needs_confirmation: bool = False
     confirmed_us: dict[int, int] = field(default_factory=dict)  # When the sender first knew.
+    # By reader: when the sender's revocation, or a change of channels, ended an open delivery.
+    cancelled_us: dict[int, int] = field(default_factory=dict)
 
     @property
     def is_refused(self) -> bool:
@@ -139,7 +142,7 @@ class MessageLedger:
                 message.acknowledged_us = min(message.acknowledged_us, event.time_us)
         self._read_confirmations(history)
         for message in self.messages if roster.requests else ():
-            self._remove_former_readers(message)
+            self._cancel_deliveries(message)
         for sender, messages in groupby(self.messages, attrgetter("sender")):
             accepted = [message for message in messages if not message.is_refused]
             # A message that waits for its recipient's key has no body to store, but fills the ring.
@@ -180,20 +183,18 @@ class MessageLedger:
 
     def was_off_channel(self, message: Message, node: int, end_us: int) -> bool:
         """Return whether the roster had `node` off the channel at some time since the send."""
-        return False in self._roster.list_memberships(
-            node, message.recipient, message.sent_us, end_us
-        )
+        leave_us = self._roster.find_leave_us(node, message.recipient, message.sent_us)
+        return leave_us < NEVER_US and leave_us <= end_us
 
-    def _remove_former_readers(self, message: Message) -> None:
-        """A revocation of the sender, or a change of channels, ends an outstanding delivery."""
-        is_revoked = message.sender in self._roster.revoked_us
-        former_readers = [
-            node
-            for node in message.readers.tolist()
-            if message.get_resolved_us(node) == NEVER_US
-            and node not in message.confirmed_us
-            and (is_revoked or self.was_off_channel(message, node, NEVER_US))
-        ]
+    def _cancel_deliveries(self, message: Message) -> None:
+        revoked_us = self._roster.revoked_us.get(message.sender, NEVER_US)
+        for node in message.readers.tolist():
+            if message.get_resolved_us(node) == NEVER_US and node not in message.confirmed_us:
+                leave_us = self._roster.find_leave_us(node, message.recipient, message.sent_us)
+                if (cancelled_us := min(revoked_us, leave_us)) < NEVER_US:
+                    message.cancelled_us[node] = cancelled_us
+        due_us = message.sent_us + MIN_DUE_US
+        former_readers = [node for node, each in message.cancelled_us.items() if each < due_us]
         message.readers = np.setdiff1d(message.readers, np.array(former_readers, np.int64))
 
     def _list_members(self, provisioned: list[int], channel: str, time_us: int) -> Integers:

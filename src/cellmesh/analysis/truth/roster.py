@@ -43,6 +43,18 @@ class RosterHistory:
     def list_reassigned_nodes(self) -> list[int]:
         return sorted(self._periods)
 
+    def find_leave_us(self, node: int, channel: str, start_us: int) -> int:
+        """Return the first time from `start_us` at which `node` is off `channel`, or `NEVER_US`."""
+        times_us = (max(start_us, period.start_us) for period in self._periods.get(node, ()))
+        return next(
+            (
+                each
+                for each in times_us
+                if False in self.list_memberships(node, channel, each, each)
+            ),
+            NEVER_US,
+        )
+
     def list_memberships(self, node: int, channel: str, start_us: int, end_us: int) -> set[bool]:
         """Return whether `node` was on `channel`, for all times from `start_us` to `end_us`.
 
