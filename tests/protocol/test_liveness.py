@@ -81,8 +81,11 @@ def test_evidence_from_a_set_without_ages_is_forwarded_in_the_next_minute(ridge,
     assert max(later_us - heard_us[owner] for owner in fresh_owners) <= 450 * SECOND_US
 
 
-def test_sets_renew_a_weak_reader_while_another_partition_ages(ridge, ben):
-    """The rows of five turns have served the next relays, but not a reader that hears few."""
+@pytest.mark.parametrize(("turn_count", "is_heartbeat_due"), [(5, True), (10, False)])
+def test_sets_renew_a_weak_reader_while_another_partition_ages(
+    ridge, ben, turn_count, is_heartbeat_due
+):
+    """The rows of those turns have served the next relays, but not a reader that hears few."""
     state, rng = ridge.state, random.Random(1)
     fresh_owners = set(rng.sample(OWNERS, len(OWNERS) // 2))
     for owner in OWNERS:
@@ -94,7 +97,8 @@ def test_sets_renew_a_weak_reader_while_another_partition_ages(ridge, ben):
         Row(owner, Form.HEARTBEAT, mesh_us // TICK_US - 4) for owner in sorted(fresh_owners)
     )
     liveness.has_parallel_paths = True
-    liveness.risks.note_turn([Rows(rows)], 5, mesh_us)
+    liveness.risks.note_turn([Rows(rows)], turn_count, mesh_us)
+    assert (liveness.compute_gains(NOW_US)[sorted(fresh_owners)].max() >= 1) == is_heartbeat_due
     reader = ben.create_liveness(NOW_US)
     for _ in range(400):
         body = ridge.create_body(now_us=NOW_US)
