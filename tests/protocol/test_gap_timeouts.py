@@ -117,6 +117,26 @@ def test_wait_for_a_heard_sender_does_not_use_up_the_wait_for_a_returned_holder(
     assert ben.deliver_records(missing) == ["a", "b"]
 
 
+def test_reader_waits_for_a_holder_that_returns_from_a_short_absence(ana, ben, cho, ridge):
+    missing, blocked = send_two_messages(ana, ben)
+    ben.synchronize_clocks(cho)
+    ben.wait_with_relay(ridge, GAP_TIMEOUT_S, [cho])
+    ben.merge_records(blocked)
+    assert ben.wait_with_relay(ridge, ben.grid.catch_up_us // SECOND_US - 30) == []
+    assert ben.wait_with_relay(ridge, 60, [cho]) == []
+    assert ben.deliver_records(missing) == ["a", "b"]
+
+
+@pytest.mark.parametrize(("age_s", "expected"), [(1, EXPECTED_GAP), (HOUR_S, [])])
+def test_reader_waits_while_fragments_of_an_old_record_arrive(ana, ben, ridge, age_s, expected):
+    ben.merge_records(send_two_messages(ana, ben)[1])
+    entries = []
+    for _ in range(GAP_TIMEOUT_S // 60):
+        ben.state.note_fragment(ben.now_us - age_s * SECOND_US, ben.now_us)
+        entries += ben.wait_with_relay(ridge, 60)
+    assert entries == expected
+
+
 def test_isolated_relay_does_not_give_up_on_its_own_request(ana, ben, timeline):
     ben.synchronize_clocks(ana)
     ben.merge_records(send_two_messages(ana, ben)[1])

@@ -79,7 +79,7 @@ def test_reader_waits_for_a_message_that_its_sender_sent_after_the_loss(ana, ben
     ana.merge_records(lost)
     ben.merge_records(blocked, ana.get_cell(ana, LOSS))
     assert ben.wait_with_relay(ridge, HOUR_S, [ana]) == []
-    assert ben.deliver_records(missing) == ["a", "b"]
+    assert ben.deliver_records(missing) == ["reset", "a", "b"]
 
 
 def test_reader_does_not_wait_for_a_message_that_recovered_ones_have_evicted(ana, ben, ridge):

@@ -5,6 +5,7 @@ import string
 
 import pytest
 
+from cellmesh.protocol.core.records import LOSS
 from cellmesh.protocol.values import RING_SIZE
 from tests.support.inbox_events import describe_events
 
@@ -25,7 +26,35 @@ def test_holder_reports_the_lost_disk_to_a_wiped_reader(start_mesh, letter_count
     mesh.advance(300)
     mesh.apply_action("crash", ["ana"])
     mesh.apply_action("start", ["ben"])
-    mesh.wait_until(lambda: sorted(read_inbox(mesh, "ben")) == sorted(["reset", text]), 300)
+    mesh.wait_until(lambda: len(read_inbox(mesh, "ben")) == 2, 300)
+    assert [each.split()[0] for each in read_inbox(mesh, "ben")] == ["reset", text]
+
+
+@pytest.mark.parametrize("letter_count", [5, 180])
+@pytest.mark.parametrize("absence_s", [330, 370])
+def test_notice_precedes_the_overtaking_message_if_the_relay_knows_of_the_loss(
+    start_mesh, absence_s, letter_count
+):
+    mesh = start_mesh(duration_s=3000)
+    mesh.apply_action("crash", ["ben"])
+    mesh.send_message("ana", "ben", "earlier")
+    mesh.advance(60)
+    for action in ("crash", "wipe", "start"):
+        mesh.apply_action(action, ["ana"])
+    text = "".join(random.Random(1).choices(string.ascii_letters, k=letter_count))
+    mesh.send_message("ana", "#all", text)
+    mesh.advance(absence_s)
+    mesh.apply_action("start", ["ben"])
+    mesh.wait_until(lambda: len(read_inbox(mesh, "ben")) == 3, 600)
+    entries = [each.split()[0] for each in read_inbox(mesh, "ben")]
+    assert entries.index("reset") < entries.index(text)
+
+
+def test_loss_cell_gives_a_notice_before_the_overtaking_message(ana, ben):
+    earlier = ana.send_message("ben", "earlier")
+    later = ana.wipe().send_message("#all", "later")
+    ana.merge_records(earlier)
+    assert ben.deliver_records(ana.get_cell(ana, LOSS), later) == ["reset", "later"]
 
 
 def read_inbox(mesh, node):

@@ -82,6 +82,9 @@ class GapPolicy:
         # By sender: when a frame last had an old message of it, which is a sign of repair.
         self._repaired_us: dict[int, int] = {}
         self._supplied_us: dict[int, int] = {}  # By sender: when it last held an awaited message.
+        # By sender: when another node was last heard for the first time in the wait.
+        self._first_evidence_us: dict[int, int] = {}
+        self._reviewed_heard_us: list[int] = []  # The evidence at the last review of a hole.
         self.next_review_us = NEVER_US
 
     def note_heard_message(self, message: Message, sent_us: int, is_new: bool, now_us: int) -> None:
@@ -94,6 +97,11 @@ class GapPolicy:
         )
         if fills_hole or sent_us < now_us - self.timeout_us:
             self._repaired_us[-1 if is_new else sender] = now_us
+
+    def note_fragment(self, created_us: int, now_us: int) -> None:
+        """An old record that is still incomplete may be an awaited message."""
+        if created_us < now_us - self.timeout_us:
+            self._repaired_us[-1] = now_us
 
     def note_lacked_messages(self, missing: MissingMessages) -> None:
         for link in filter(missing.includes_link, self._awaited_us.get(missing.sender, ())):
@@ -169,6 +177,7 @@ class GapPolicy:
             self._awaited_us.clear()  # This node was paused, and has asked nobody.
         self._reviewed_us, previous_us, self._awaited_us = now_us, self._awaited_us, {}
         inbox = self._inbox
+        self._note_first_evidence(previous_us, now_us)
         for sender, blocked in list(inbox.blocked_messages.items()):
             since_us = previous_us.get(sender, {})
             holes = inbox.list_holes(list(filter(inbox.is_addressed, blocked)))
@@ -181,7 +190,21 @@ class GapPolicy:
             if hole:
                 self._awaited_us[sender] = since_us
         self.next_review_us = now_us + REVIEW_INTERVAL_US if self._awaited_us else NEVER_US
+        self._reviewed_heard_us = list(self._presence.heard_us) if self._awaited_us else []
         self._lacked_holes.clear()
+
+    def _note_first_evidence(self, awaited_us: dict[int, dict[Link, int]], now_us: int) -> None:
+        """A node that was unheard since a wait began may only now have got the request."""
+        pairs = enumerate(zip(self._reviewed_heard_us, self._presence.heard_us, strict=False))
+        renewals = [
+            (address, old_us, new_us) for address, (old_us, new_us) in pairs if old_us < new_us
+        ]
+        for sender, holes_us in awaited_us.items():
+            since_us = min(holes_us.values(), default=NEVER_US)
+            if any(
+                each != sender and old_us < since_us <= new_us for each, old_us, new_us in renewals
+            ):
+                self._first_evidence_us[sender] = now_us
 
     def _find_first_hole(self, sender: int) -> Hole | None:
         blocked = self._inbox.blocked_messages.get(sender, ())
@@ -220,8 +243,12 @@ class GapPolicy:
         if hole.link == hole.message.link and hole.message.body is not None:
             return now_us > since_us + GONE_TIMEOUT_US  # It cannot be decrypted.
         # In a large mesh some node is always in prospect, so the extension has a limit.
-        signs = chain(presence.returned_us.items(), self._repaired_us.items())
+        delay_us = max(0, presence.catch_up_us - timeout_us)  # A node that returns has a backlog.
+        returns = ((each, time_us + delay_us) for each, time_us in presence.returned_us.items())
+        signs = chain(returns, self._repaired_us.items())
         prospect_us = max((time_us for address, time_us in signs if address != sender), default=0)
+        # Half a timeout, so that the usual intervals between evidence extend no wait.
+        prospect_us = max(prospect_us, self._first_evidence_us.get(sender, 0) - timeout_us // 2)
         extended_us = max(since_us, self._supplied_us.get(sender, 0))
         prospect_us = min(prospect_us, extended_us + GONE_TIMEOUT_US)
         # The relays may have got it since an earlier request, and this reader missed the answer.

@@ -15,7 +15,7 @@ from cellmesh.protocol.core.clock import MAX_UNDATED_US, MILLISECOND_US
 from cellmesh.protocol.core.directory import BodyCodec, Directory
 from cellmesh.protocol.core.grid import get_coordinates
 from cellmesh.protocol.core.recipients import is_direct
-from cellmesh.protocol.core.records import FORK, Cell, Link, Message, Receipt
+from cellmesh.protocol.core.records import FORK, LOSS, Cell, Link, Message, Receipt
 from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.effects import GapNoticed, HistoryReset, MessageDelivered
 from cellmesh.protocol.values import RING_SIZE, pack_position
@@ -268,7 +268,10 @@ class Inbox:
         )
 
     def _is_first_after_loss(self, cursor: Cursor, message: Message) -> bool:
-        """It follows a recovered message, which may not be the last one of the lost disk."""
+        """It follows a loss cell, or a recovered message that may not be the lost disk's last."""
+        loss = self._store.cells[LOSS][message.owner]
+        if loss is not None and 0 <= loss.stamp < message.stamp and not cursor.reset_sessions:
+            return True
         return (
             len(message.links) > 1
             and message.stamp >= 0

@@ -4,10 +4,11 @@ It knows nothing of slots or relays. Whatever records and rows it is given, in w
 clients get right answers, provided that each time it is given is a lower bound.
 
 The transport:
-- passes on what it hears: `merge_record`, `merge_rows`, `note_alive`, `note_clock`, `note_contact`
+- passes on what it hears: `merge_record`, `merge_rows`, `note_alive`, `note_clock`, `note_contact`,
+  `note_fragment`
 - reports what others have: `note_held_elsewhere`, `note_lacked_elsewhere`
 - asks what to send: `take_changes`, `unacknowledged`, `list_missing_messages`, `get_row`,
-  `list_disowned_cells`
+  `list_disowned_cells`, `find_loss_notice`
 
 It reads `store`, `directory`, `presence` and `clock`, and changes none of them. It exchanges the
 sets of `confirmed`.
@@ -299,6 +300,10 @@ class NodeState:
                 self.confirmed.note_message(record)
         return is_new
 
+    def note_fragment(self, created_us: int, now_us: int) -> None:
+        """Take a part of a record that is still incomplete."""
+        self._gaps.note_fragment(created_us, now_us)
+
     def note_held_elsewhere(self, record: Record) -> None:
         """Take proof that a relay holds `record`. It has synced any but a receipt."""
         if isinstance(record, Receipt):
@@ -332,6 +337,16 @@ class NodeState:
     def list_disowned_cells(self) -> list[Cell]:
         """Return the held cells that, by the last merged rows, their owners have lost."""
         return self.presence.disowned_cells
+
+    def find_loss_notice(self, record: Record) -> Cell | None:
+        """Return the cell that every frame with `record`, or with a part of it, must also have.
+
+        A reader's first message of a boot may overtake those of a lost disk without a sign of it.
+        """
+        if not isinstance(record, Message) or record.session_id in dict(record.links):
+            return None
+        notice = self.store.cells[FORK][record.owner] or self.store.cells[LOSS][record.owner]
+        return notice if notice is not None and min(notice.stamp, record.stamp) >= 0 else None
 
     def list_missing_messages(self, sender: int, needs_all: bool) -> list[MissingMessages]:
         """Return what the messages for this node wait for; with `needs_all`, any message."""

@@ -45,17 +45,18 @@ class RecordReceiver:
 
     def receive_update(self, update: Update, reception: Reception, now_us: int) -> None:
         state, relay, (origin, exposure, demand, _) = self._state, self.relay, reception
-        content, mesh_us = update
+        content, mesh_us, _ = update
         record, is_whole = content, not isinstance(content, Fragment)
+        created_us = DISTANT_PAST_US if mesh_us < 0 else mesh_us - state.clock.offset_us
         if isinstance(record, Fragment):
             exposure *= len(record.data) / record.size_bytes
             if (whole := self._fragmenter.merge_fragment(record)) is None:
+                state.note_fragment(created_us, now_us)
                 if relay is not None and not origin.is_turn:
                     # By contention, each relay would capture other parts, and none would get all.
                     relay.grants.note_request(origin.sender, now_us)
                 return
             record = whole
-        created_us = DISTANT_PAST_US if mesh_us < 0 else mesh_us - state.clock.offset_us
         held = state.store.get_record(record.key)
         if origin.is_turn and (held is None or held.order <= record.order):
             self._note_echo(record, reception, now_us)

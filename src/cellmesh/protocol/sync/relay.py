@@ -448,7 +448,7 @@ class Relay:
 
 def create_update(state: NodeState, record: Record) -> Update:
     """A header needs no age, and an age is known only of the held version."""
-    held = state.store.get_record(record.key)
+    held, notice = state.store.get_record(record.key), state.find_loss_notice(record)
     if held != record:
-        return Update(record, DISTANT_PAST_US)
-    return Update(record, state.store.get_created_us(record) + state.clock.offset_us)
+        return Update(record, DISTANT_PAST_US, notice)
+    return Update(record, state.store.get_created_us(record) + state.clock.offset_us, notice)

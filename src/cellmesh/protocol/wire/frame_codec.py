@@ -110,7 +110,7 @@ def _create_context(origin: FrameOrigin, age_code: int, previous: Item | None) -
 def _write_update(
     writer: BitWriter, network: Network, item: Update, origin: FrameOrigin, previous: Item | None
 ) -> None:
-    content, created_us = item
+    content, created_us, _ = item
     age = max(0, origin.time_us // AGE_UNIT_US - created_us // AGE_UNIT_US)
     writer.write_unsigned(age_code := 0 if created_us < 0 else age + 1, 2)
     if isinstance(content, Fragment):
@@ -251,12 +251,16 @@ class FrameBody:
     def _encode_item(self, item: Item) -> tuple[BitWriter, type, int]:
         writer, origin, telemetry_bits = BitWriter(), self.origin, 0
         item_type = type(item.content if isinstance(item, Update) else item)
+        previous = self.items[-1] if self.items else None
+        if isinstance(item, Update) and item.notice is not None:
+            previous = Update(item.notice, DISTANT_PAST_US)
+            _write_type(writer, Cell)
+            _write_update(writer, self._network, previous, origin, None)
         _write_type(writer, item_type)
         match item:
             case Rows():
                 telemetry_bits = write_rows(writer, item, origin)
             case Update():
-                previous = self.items[-1] if self.items else None
                 _write_update(writer, self._network, item, origin, previous)
             case Acknowledgement():
                 writer.write_bits(item.fingerprint, FINGERPRINT_BITS)
