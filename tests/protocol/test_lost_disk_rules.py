@@ -190,7 +190,6 @@ def test_notice_precedes_a_message_that_follows_only_part_of_a_lost_disk(ana, be
     assert ben.deliver_records(lost) == ["lost (order unknown)"]
 
 
-@OPEN_BUG
 def test_restored_status_without_a_clock_or_contact_yields_to_its_successor(ana, ben):
     ana.wall_clock_error_s = None
     write_version(ana.wipe(), STATUS, 0)

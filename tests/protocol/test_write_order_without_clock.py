@@ -25,7 +25,7 @@ def exchange_statuses(owner, reader):
 
 @pytest.mark.parametrize("has_contact", [True, False])
 def test_statuses_keep_their_order_above_a_lost_one(ana, ben, has_contact):
-    """Without contact, the snapshot equals a wiped disk that is written last, and so it wins."""
+    """Without contact, only the successor's receipt tells the snapshot from a current disk."""
     ana.wall_clock_error_s = 0
     ana.restart().write_status("lost")
     ben.receive_all(ana)
@@ -37,7 +37,7 @@ def test_statuses_keep_their_order_above_a_lost_one(ana, ben, has_contact):
     ana.write_status("need help")
     assert exchange_statuses(ana, ben) == {"need help"}
     ana.restart(snapshot)
-    assert exchange_statuses(ana, ben) == {"need help" if has_contact else "all clear"}
+    assert exchange_statuses(ana, ben) == {"need help"}
 
 
 def test_status_on_the_mesh_clock_outranks_a_lost_one_that_arrives_later(ana, ben):

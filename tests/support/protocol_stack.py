@@ -179,6 +179,8 @@ class ProtocolStack:
             created_us = sender.state.store.get_created_us(record)
             if created_us != DISTANT_PAST_US:
                 created_us += sender.boot_us - self.boot_us
+            for attachment in sender.state.list_attachments(record):
+                state.merge_record(attachment, DISTANT_PAST_US, now_us)
             state.note_held_elsewhere(record)
             state.merge_record(record, created_us, now_us)
         rows = [sender.state.get_row(each.address, form, sender.now_us) for each, form in row_forms]

@@ -8,7 +8,7 @@ The transport:
   `note_fragment`
 - reports what others have: `note_held_elsewhere`, `note_lacked_elsewhere`
 - asks what to send: `take_changes`, `unacknowledged`, `list_missing_messages`, `get_row`,
-  `list_disowned_cells`, `find_loss_notice`
+  `list_disowned_cells`, `list_attachments`
 
 It reads `store`, `directory`, `presence` and `clock`, and changes none of them. It exchanges the
 sets of `confirmed`.
@@ -27,6 +27,7 @@ from cellmesh.protocol.core.gaps import GapPolicy, MissingMessages
 from cellmesh.protocol.core.grid import get_cell_size_m, is_within_tolerance, quantize_position
 from cellmesh.protocol.core.inbox import Inbox
 from cellmesh.protocol.core.outbox import Outbox
+from cellmesh.protocol.core.overwrites import list_overwrite_receipts
 from cellmesh.protocol.core.owner import Owner
 from cellmesh.protocol.core.presence import Presence, view_cell
 from cellmesh.protocol.core.records import (
@@ -78,7 +79,7 @@ class NodeState:
         self.clock = clock = MeshClock(context)
         self.store = store = RecordStore(context)
         self.directory = directory = Directory(context)
-        self._owner = Owner(context, clock, store)
+        self._owner = Owner(context, clock, store, self._publish_record)
         for cell in iterate_column(store.cells[MEMBER]):
             directory.add_member(cell)
         self.roster = Roster(context, clock, store, directory, catch_up_us)
@@ -253,8 +254,6 @@ class NodeState:
             self._owner.note_clock(was_set)
             self._outbox.note_clock(now_us)
             self._update_unacknowledged()
-        if not was_set and mesh_us is not None and clock.boot_wall_us is None:
-            self._owner.note_contact()  # No later boot could date its writes better.
         return jump_us
 
     def note_contact(self, sender: int, boot_id: int, sent_us: int, now_us: int) -> None:
@@ -275,7 +274,7 @@ class NodeState:
         for row in rows:
             if row.address == self._context.address:
                 for cell in filter(None, (row.position, row.telemetry)):
-                    self._owner.merge_cell(cell, now_us)
+                    self._owner.merge_cell(cell, now_us, has_attachments=False)
                 if self.is_ended:
                     self._update_unacknowledged()
         return self.presence.merge_rows(rows, now_us)
@@ -338,15 +337,17 @@ class NodeState:
         """Return the held cells that, by the last merged rows, their owners have lost."""
         return self.presence.disowned_cells
 
-    def find_loss_notice(self, record: Record) -> Cell | None:
-        """Return the cell that every frame with `record`, or with a part of it, must also have.
+    def list_attachments(self, record: Record) -> tuple[Record, ...]:
+        """Return what each frame with `record`, or with a part of it, must have before it.
 
         A reader's first message of a boot may overtake those of a lost disk without a sign of it.
         """
-        if not isinstance(record, Message) or record.session_id in dict(record.links):
-            return None
+        if isinstance(record, Cell):
+            return tuple(list_overwrite_receipts(self.store, record.owner, record.kind))
+        if isinstance(record, Receipt) or record.session_id in dict(record.links):
+            return ()
         notice = self.store.cells[FORK][record.owner] or self.store.cells[LOSS][record.owner]
-        return notice if notice is not None and min(notice.stamp, record.stamp) >= 0 else None
+        return (notice,) if notice is not None and min(notice.stamp, record.stamp) >= 0 else ()
 
     def list_missing_messages(self, sender: int, needs_all: bool) -> list[MissingMessages]:
         """Return what the messages for this node wait for; with `needs_all`, any message."""

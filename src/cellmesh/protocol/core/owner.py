@@ -1,15 +1,18 @@
 """This node's own cells. Their stamps follow the order of the writes, across lost disks too.
 
 The node cannot tell an old disk from a current one. So a value of this boot outranks any other
-of its own that it hears, and a value from its disk yields to a higher stamp.
+of its own that it hears, and a value from its disk yields to a higher stamp. If nothing dates that
+value, it outranks each version from before this boot, unless it is known to be overwritten.
 """
 
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
 
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
 from cellmesh.protocol.core.clock import MILLISECOND_US, WALL_MARGIN_US, MeshClock
+from cellmesh.protocol.core.overwrites import UndatedWrite, create_overwrite_receipt, is_overwritten
 from cellmesh.protocol.core.records import (
     CLIENT_KINDS,
     END,
@@ -19,6 +22,7 @@ from cellmesh.protocol.core.records import (
     SECOND_MS,
     TELEMETRY,
     Cell,
+    Receipt,
     compute_text_hash,
     create_copy,
     freeze_value,
@@ -46,16 +50,26 @@ class OwnCell(msgspec.Struct, array_like=True):
     # The wall clock at a write that no contact has followed, or UNSET_WALL_US; otherwise None.
     provisional_wall_us: int | None
     uptime_us: int = 0  # At the write.
+    undated_write: UndatedWrite | None = None  # If it was made without a wall clock or contact.
+    max_stamp: int = 0  # If a later boot has found it undated: the time of that boot.
 
 
 class Owner:
-    def __init__(self, context: NodeContext, clock: MeshClock, store: RecordStore) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        clock: MeshClock,
+        store: RecordStore,
+        publish_receipt: Callable[[Receipt], None],
+    ) -> None:
         self._context = context
         self._clock = clock
         self._store = store
+        self._publish_receipt = publish_receipt
         self._address = context.address
         self._own: dict[int, OwnCell] = {}
         self._boot_writes_us: dict[int, int] = {}  # By kind: the values that this boot wrote.
+        self._undated_kinds: set[int] = set()  # The earlier boots' values that nothing dates.
         self.withheld_until_us: dict[int, int] = {}  # By kind: the recently adopted versions.
         self._has_contact = False
         self.is_ended = self.has_lost_disk = False
@@ -98,8 +112,15 @@ class Owner:
         stamp = max(stamp, min_stamp, old.stamp + 1 if old else 0)
         wall_us = UNSET_WALL_US if clock.boot_wall_us is None else clock.boot_wall_us + now_us
         self._boot_writes_us[kind] = now_us
+        self._undated_kinds.discard(kind)
         self.withheld_until_us.pop(kind, None)
         own = OwnCell(stamp, value, stamp, True, None if self._has_contact else wall_us, now_us)
+        session_id, write_count = self._context.session_id, 1
+        if old and (write := old.undated_write):
+            self._publish_receipt(create_overwrite_receipt(self._address, kind, write, stamp))
+            write_count += write.write_count * (write.session_id == session_id)
+        if own.provisional_wall_us == UNSET_WALL_US and kind in CLIENT_KINDS:
+            own.undated_write = UndatedWrite(session_id, write_count)
         return self._set_cell(kind, own, now_us, False)
 
     def report_loss(self, stamp: int, now_us: int) -> None:
@@ -111,15 +132,17 @@ class Owner:
         self.is_ended = True
         self.write_cell(END, self._build_end_value(), now_us, min_stamp)
 
-    def merge_cell(self, cell: Cell, now_us: int) -> None:
+    def merge_cell(self, cell: Cell, now_us: int, has_attachments: bool = True) -> None:
         """Take a version of an own cell from another node. A higher one is from a lost disk."""
         kind, own = cell.kind, self._own.get(cell.kind)
         if not is_newer_cell(cell, self.get_cell(kind)):
             return
         self.has_lost_disk = True
-        if own and (kind in self._boot_writes_us or own.provisional_wall_us == UNSET_WALL_US):
-            self._restamp_cell(kind, cell.stamp + 1)
+        if own and (kind in self._boot_writes_us or self._may_follow(own, cell)):
+            if has_attachments or kind in self._boot_writes_us:
+                self._restamp_cell(kind, cell.stamp + 1)
         else:
+            self._undated_kinds.discard(kind)
             adopted = OwnCell(cell.stamp, cell.value, cell.stamp, False, None)
             self._set_cell(kind, adopted, DISTANT_PAST_US, True)
             if kind in CLIENT_KINDS:
@@ -146,10 +169,15 @@ class Owner:
         A stamp that may have been sent stays unless it lags by more than wall clocks differ.
         """
         margin_ms = WALL_MARGIN_US // MILLISECOND_US * was_set
-        for kind in list(self._own):
+        for kind, own in list(self._own.items()):
+            if kind in self._undated_kinds or self._is_undated(kind):
+                self._undated_kinds.add(kind)
+                own.max_stamp = self._clock.compute_stamp(0, SECOND_MS)
+                self._context.store_record(f"{OWN_KEY_PREFIX}{kind}", own)
+                continue
             if (time_us := self._find_write_time_us(kind)) is None:
                 continue
-            own, resolution_ms = self._own[kind], TICK_MS if kind in ROW_KINDS else SECOND_MS
+            resolution_ms = TICK_MS if kind in ROW_KINDS else SECOND_MS
             if time_us < 0:
                 # Below that boot's later writes, whose clock may lag this one by the margin.
                 boot_us = time_us - own.uptime_us
@@ -165,8 +193,6 @@ class Owner:
         self._has_contact = True
         for kind, own in self._own.items():
             if own.provisional_wall_us is not None:
-                if own.provisional_wall_us == UNSET_WALL_US:
-                    self._boot_writes_us.setdefault(kind, 0)
                 own.provisional_wall_us = None
                 self._context.store_record(f"{OWN_KEY_PREFIX}{kind}", own)
 
@@ -192,15 +218,27 @@ class Owner:
     def _compute_text_hash(self) -> int:
         return compute_text_hash(*self._store.list_text_cells(self._address))
 
+    def _is_undated(self, kind: int) -> bool:
+        """Return whether the write is of an earlier boot, and has no time on the present clock."""
+        own = self._own[kind]
+        if kind in self._boot_writes_us or kind in (END, LOSS):
+            return False
+        if own.provisional_wall_us is None:
+            return self._clock.is_undated(max(own.stamp, own.max_stamp))
+        return own.provisional_wall_us == UNSET_WALL_US
+
+    def _may_follow(self, own: OwnCell, cell: Cell) -> bool:
+        """Return whether an earlier boot's write may be later than `cell`, despite its stamp."""
+        write = own.undated_write
+        if write and is_overwritten(self._store, self._address, cell.kind, write):
+            return False
+        return cell.kind in self._undated_kinds or cell.stamp < own.max_stamp
+
     def _find_write_time_us(self, kind: int) -> int | None:
         """Return the monotonic time of the write, if its stamp may be from a lagging clock."""
         wall_us, clock = self._own[kind].provisional_wall_us, self._clock
         if kind in self._boot_writes_us or kind == END:
             return self._boot_writes_us.get(kind)
-        if wall_us == UNSET_WALL_US or (
-            wall_us is None and clock.is_undated(self._own[kind].stamp)
-        ):
-            return 0  # Nothing dates it, so the present disk wins.
         if wall_us is None:
             return None
         # Either wall clock may be wrong: the one at the write, or the one at this boot.

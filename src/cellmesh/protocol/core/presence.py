@@ -270,10 +270,14 @@ class Presence:
             return False
         if now_us > self.jumped_us + self.catch_up_us or named_us > self.jumped_us:
             return True
-        written_us = self._store.written_us[cell.kind][cell.owner] + self._clock.offset_us
         stamp_us = cell.stamp * MILLISECOND_US
         is_from_other_clock = stamp_us > now_us + self.lagging_offset_us + WALL_MARGIN_US
-        return not is_from_other_clock or stamp_us + TICK_US + WALL_MARGIN_US > written_us
+        return not (is_from_other_clock and self._precedes_held_write(cell))
+
+    def _precedes_held_write(self, cell: Cell) -> bool:
+        """Return whether its stamp is, on the present clock, before the held version's write."""
+        written_us = self._store.written_us[cell.kind][cell.owner] + self._clock.offset_us
+        return cell.stamp * MILLISECOND_US + TICK_US + WALL_MARGIN_US <= written_us
 
     def _set_evidence(self, address: int, time_us: int, now_us: int) -> None:
         if time_us - self.heard_us[address] > self.catch_up_us:
@@ -294,7 +298,7 @@ class Presence:
         if kind != END:
             if (held := self._store.cells[kind][address]) is None:
                 self._revoke_absence_proof(cell)
-            elif cell.value != held.value:
+            elif cell.value != held.value or self._precedes_held_write(cell):
                 self._revoke_forked_proof(cell, written_us)
             self._received_us[kind][address] = now_us
         self._store.set_cell(cell, written_us)

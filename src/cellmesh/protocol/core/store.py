@@ -7,7 +7,7 @@ A sender's last message to each recipient is retained after it has left the ring
 would link to it, so a reader that was away would get neither it nor a gap notice.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from itertools import chain
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
@@ -85,8 +85,10 @@ class RecordStore:
         return self._sent_us.get(record.key, DISTANT_PAST_US)
 
     def has_receipt(self, message: Message) -> bool:
-        receipts = self._receipts.get(message.owner, {}).values()
-        return any(each.covers_message(message) for each in receipts)
+        return any(each.covers_message(message) for each in self.list_receipts(message.owner))
+
+    def list_receipts(self, owner: int) -> Collection[Receipt]:
+        return self._receipts.get(owner, {}).values()
 
     def iterate_records(self) -> Iterator[Record]:
         """Yield all records except row cells."""

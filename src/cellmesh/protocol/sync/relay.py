@@ -448,7 +448,7 @@ class Relay:
 
 def create_update(state: NodeState, record: Record) -> Update:
     """A header needs no age, and an age is known only of the held version."""
-    held, notice = state.store.get_record(record.key), state.find_loss_notice(record)
+    held, attachments = state.store.get_record(record.key), state.list_attachments(record)
     if held != record:
-        return Update(record, DISTANT_PAST_US, notice)
-    return Update(record, state.store.get_created_us(record) + state.clock.offset_us, notice)
+        return Update(record, DISTANT_PAST_US, attachments)
+    return Update(record, state.store.get_created_us(record) + state.clock.offset_us, attachments)

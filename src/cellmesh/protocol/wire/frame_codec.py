@@ -252,9 +252,9 @@ class FrameBody:
         writer, origin, telemetry_bits = BitWriter(), self.origin, 0
         item_type = type(item.content if isinstance(item, Update) else item)
         previous = self.items[-1] if self.items else None
-        if isinstance(item, Update) and item.notice is not None:
-            previous = Update(item.notice, DISTANT_PAST_US)
-            _write_type(writer, Cell)
+        for record in item.attachments if isinstance(item, Update) else ():
+            previous = Update(record, DISTANT_PAST_US)
+            _write_type(writer, type(record))
             _write_update(writer, self._network, previous, origin, None)
         _write_type(writer, item_type)
         match item:

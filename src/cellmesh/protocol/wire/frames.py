@@ -5,7 +5,7 @@ from functools import cached_property
 from typing import NamedTuple
 
 from cellmesh.protocol.core.gaps import MissingMessages
-from cellmesh.protocol.core.records import Cell, Record
+from cellmesh.protocol.core.records import Record
 from cellmesh.protocol.core.rows import TICK_US, Row
 from cellmesh.protocol.provisioning import ADDRESS_BITS
 from cellmesh.protocol.values import MessageId
@@ -37,7 +37,7 @@ class Fragment(NamedTuple):
 class Update(NamedTuple):
     content: Record | Fragment
     created_us: int  # A lower bound; negative if unknown.
-    notice: Cell | None = None  # It precedes `content` in the frame, as an update of its own.
+    attachments: tuple[Record, ...] = ()  # They precede `content`, as updates of their own.
 
 
 class Acknowledgement(NamedTuple):
