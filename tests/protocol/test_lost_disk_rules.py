@@ -219,7 +219,10 @@ def test_dated_status_of_a_lost_disk_outranks_an_undated_one(provisionings):
 
 
 @pytest.mark.parametrize("kind", [POSITION, STATUS])
-def test_reader_shows_a_version_of_a_lost_disk_only_once_its_owner_names_it(ana, ben, kind):
+@pytest.mark.parametrize("later_index", [0, 1], ids=["equal values", "different values"])
+def test_reader_shows_a_version_of_a_lost_disk_only_once_its_owner_names_it(
+    ana, ben, kind, later_index
+):
     """The later version has the lower stamp, because it was written on an undated clock."""
     earlier = write_version(ana, kind, 0)
     ana.timeline.advance(600)
@@ -227,7 +230,7 @@ def test_reader_shows_a_version_of_a_lost_disk_only_once_its_owner_names_it(ana,
         node.wall_clock_error_s = None
         node.wipe()
     ana.synchronize_clocks(ben)
-    later = write_version(ana, kind, 1)
+    later = write_version(ana, kind, later_index)
     ben.receive_all(ana)
     assert ben.view_owner(ana).cells[kind].copy == create_copy(ben.context.network, later)
     ana.wall_clock_error_s = 0

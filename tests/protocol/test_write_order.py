@@ -146,6 +146,34 @@ def test_restored_status_without_a_clock_yields_to_its_successor_with_one(start_
     assert mesh.finish().violations == []
 
 
+@pytest.mark.parametrize("writes", [POSITIONS, STATUSES], ids=["position", "status"])
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("isolation_s", [0, 600])
+def test_restored_write_without_a_clock_or_contact_yields_to_its_successor(
+    start_mesh, writes, is_restarted, isolation_s
+):
+    """Its disk equals the one in `test_write_survives_a_restart_before_the_rejoin`."""
+    mesh = start_mesh(duration_s=2400)
+    mesh.apply_action("partition", ["ana"])
+    restart_nodes(mesh, ["ana"], "wipe", "clock_unset")
+    mesh.write_cell("ana", writes[0])
+    mesh.apply_action("snapshot", ["ana"])
+    if is_restarted:
+        restart_nodes(mesh, ["ana"])
+    mesh.write_cell("ana", writes[1])
+    mesh.apply_action("heal")
+    expected = publish_write(mesh, writes[1])
+    for _ in range(2):
+        mesh.apply_action("partition", ["ana", "ben"])
+        restart_nodes(mesh, ["ben"], "wipe")
+        restart_nodes(mesh, ["ana"], "restore")
+        mesh.advance(isolation_s)
+        mesh.apply_action("heal")
+        mesh.advance(240)
+        assert read_values(mesh, expected.kind) == {expected.value}
+    assert mesh.finish().violations == []
+
+
 def test_burst_of_statuses_does_not_outrank_a_later_status_on_a_wiped_disk(start_mesh):
     mesh = start_mesh(duration_s=1200)
     for index in range(400):

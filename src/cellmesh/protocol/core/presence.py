@@ -35,6 +35,7 @@ GONE_TIMEOUT_US = 900 * SECOND_US
 SHUTDOWN_NOTICE_US = 120 * SECOND_US  # Every reader reports a clean shutdown within this time.
 LAST_CELLS_TIMEOUT_US = 80 * SECOND_US  # A reader waits so long for the text cells of an end.
 END_MARGIN_US = 35 * SECOND_US  # A node stops within 30 s of its end, whose age is rounded.
+STAMP_ERROR_US = TICK_US + WALL_MARGIN_US  # A stamp is this near to the time of its write.
 SILENCE_STORE_INTERVAL_US = 30 * SECOND_US
 GONE_KEY = "gone"
 SILENCES_KEY = "silences"
@@ -272,12 +273,12 @@ class Presence:
             return True
         stamp_us = cell.stamp * MILLISECOND_US
         is_from_other_clock = stamp_us > now_us + self.lagging_offset_us + WALL_MARGIN_US
-        return not (is_from_other_clock and self._precedes_held_write(cell))
+        return not is_from_other_clock or self._compute_lead_us(cell) > -STAMP_ERROR_US
 
-    def _precedes_held_write(self, cell: Cell) -> bool:
-        """Return whether its stamp is, on the present clock, before the held version's write."""
+    def _compute_lead_us(self, cell: Cell) -> int:
+        """Return by how much its stamp follows the held version's write, on the present clock."""
         written_us = self._store.written_us[cell.kind][cell.owner] + self._clock.offset_us
-        return cell.stamp * MILLISECOND_US + TICK_US + WALL_MARGIN_US <= written_us
+        return cell.stamp * MILLISECOND_US - written_us
 
     def _set_evidence(self, address: int, time_us: int, now_us: int) -> None:
         if time_us - self.heard_us[address] > self.catch_up_us:
@@ -298,8 +299,8 @@ class Presence:
         if kind != END:
             if (held := self._store.cells[kind][address]) is None:
                 self._revoke_absence_proof(cell)
-            elif cell.value != held.value or self._precedes_held_write(cell):
-                self._revoke_forked_proof(cell, written_us)
+            elif cell.value != held.value or abs(self._compute_lead_us(cell)) > STAMP_ERROR_US:
+                self._revoke_forked_proof(cell, written_us)  # Else it is the same write, raised.
             self._received_us[kind][address] = now_us
         self._store.set_cell(cell, written_us)
         effects = self._context.effects
