@@ -458,6 +458,7 @@ class Presence:
                 self._vouched_masks[address] &= ~(1 << kind)
             else:
                 self._vouched_masks[address] |= 1 << kind
+                proofs_us[kind][address] = proof_us  # The telemetry's may be revoked.
                 if cell := self._store.cells[kind][address]:
                     effects.shown_copies.append(create_copy(self._context.network, cell))
         if not mask and self._vouched_masks[address]:
