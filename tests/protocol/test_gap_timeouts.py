@@ -137,6 +137,15 @@ def test_reader_waits_while_fragments_of_an_old_record_arrive(ana, ben, ridge, a
     assert entries == expected
 
 
+def test_reader_gives_up_on_a_walk_ins_identity_only_if_a_relay_lacks_it(dee, ben, ridge):
+    assert ben.deliver_records(dee.send_message("ben", "call me")) == []
+    for _ in range(HOUR_S // 10):
+        ben.timeline.advance(10)
+        ben.synchronize_clocks(ridge)
+    assert ben.take_inbox_entries() == []
+    assert ben.wait_with_relay(ridge, 20) == ["gap 1-1"]
+
+
 def test_isolated_relay_does_not_give_up_on_its_own_request(ana, ben, timeline):
     ben.synchronize_clocks(ana)
     ben.merge_records(send_two_messages(ana, ben)[1])

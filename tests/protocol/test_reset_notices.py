@@ -50,6 +50,18 @@ def test_notice_precedes_the_overtaking_message_if_the_relay_knows_of_the_loss(
     assert entries.index("reset") < entries.index(text)
 
 
+def test_message_of_a_restored_disk_carries_the_notice_of_a_later_wipe(ana, ben, ridge):
+    common = ana.send_message("#all", "common")
+    snapshot = ana.take_snapshot()
+    overtaken = ana.send_message("#all", "overtaken")
+    later = ana.restart(snapshot).send_message("#all", "later")
+    ridge.merge_records(common, overtaken, later, ana.wipe().send_message("#all", "last"))
+    assert ben.deliver_records(common) == ["common"]
+    ben.synchronize_clocks(ridge)
+    assert ben.receive_frame(ridge, [later])
+    assert ben.take_inbox_entries() == ["reset", "later"]
+
+
 def test_loss_cell_gives_a_notice_before_the_overtaking_message(ana, ben):
     earlier = ana.send_message("ben", "earlier")
     later = ana.wipe().send_message("#all", "later")

@@ -174,6 +174,17 @@ def test_restored_write_without_a_clock_or_contact_yields_to_its_successor(
     assert mesh.finish().violations == []
 
 
+def test_longest_status_leaves_a_radio_after_many_boots_without_a_clock(start_mesh):
+    """With the receipts of the overwritten statuses, it needs several windows."""
+    mesh = start_mesh(duration_s=1200)
+    mesh.apply_action("partition", ["ana"])
+    for index in range(5):
+        restart_nodes(mesh, ["ana"], "clock_unset")
+        mesh.write_cell("ana", StatusWrite(str(index)))
+    mesh.apply_action("heal")
+    publish_write(mesh, StatusWrite("|{}^Q#~@" * 4))
+
+
 def test_burst_of_statuses_does_not_outrank_a_later_status_on_a_wiped_disk(start_mesh):
     mesh = start_mesh(duration_s=1200)
     for index in range(400):

@@ -104,8 +104,11 @@ class GapPolicy:
             self._repaired_us[-1] = now_us
 
     def note_lacked_messages(self, missing: MissingMessages) -> None:
-        for link in filter(missing.includes_link, self._awaited_us.get(missing.sender, ())):
-            self._lacked_holes.add((missing.sender, link))
+        ring = self._store.rings.get(missing.sender, {})
+        for link in self._awaited_us.get(missing.sender, ()):
+            has_body = link in ring and ring[link].body is not None
+            if missing.numbers == IDENTITY_NUMBERS if has_body else missing.includes_link(link):
+                self._lacked_holes.add((missing.sender, link))
 
     def list_missing_messages(self, sender: int, needs_all: bool) -> list[MissingMessages]:
         """Return what the messages for this reader wait for, or with `needs_all`, any message."""
@@ -240,8 +243,11 @@ class GapPolicy:
         if is_sender_heard and is_own_send:
             self._supplied_us[sender] = now_us
             return False  # The sender holds it, or will say that it has lost a disk.
-        if hole.link == hole.message.link and hole.message.body is not None:
-            return now_us > since_us + GONE_TIMEOUT_US  # It cannot be decrypted.
+        # The relays may have got it since an earlier request, and this reader missed the answer.
+        is_lacked = (sender, hole.link) in self._lacked_holes
+        if hole.link == hole.message.link and hole.message.body is not None:  # It has no text.
+            has_identity = self._directory.get_member(sender) is not None
+            return now_us > since_us + GONE_TIMEOUT_US and (has_identity or is_lacked)
         # In a large mesh some node is always in prospect, so the extension has a limit.
         delay_us = max(0, presence.catch_up_us - timeout_us)  # A node that returns has a backlog.
         returns = ((each, time_us + delay_us) for each, time_us in presence.returned_us.items())
@@ -251,7 +257,5 @@ class GapPolicy:
         prospect_us = max(prospect_us, self._first_evidence_us.get(sender, 0) - timeout_us // 2)
         extended_us = max(since_us, self._supplied_us.get(sender, 0))
         prospect_us = min(prospect_us, extended_us + GONE_TIMEOUT_US)
-        # The relays may have got it since an earlier request, and this reader missed the answer.
-        is_lacked = (sender, hole.link) in self._lacked_holes
         is_in_contact = now_us < heard_us + timeout_us  # Else that relay is this node.
         return now_us > max(since_us, prospect_us) + timeout_us and is_lacked and is_in_contact

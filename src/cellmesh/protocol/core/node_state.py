@@ -338,7 +338,7 @@ class NodeState:
         return self.presence.disowned_cells
 
     def list_attachments(self, record: Record) -> tuple[Record, ...]:
-        """Return what each frame with `record`, or with a part of it, must have before it.
+        """Return what a node must get together with `record`, and merge before it.
 
         A reader's first message of a boot may overtake those of a lost disk without a sign of it.
         """

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from cellmesh.protocol.core.records import SESSION_ID_BITS, Receipt
 from cellmesh.protocol.core.store import RecordStore
 
-MAX_ATTACHED_COUNT = 3  # With more, a fragment would not fit into a window.
+MAX_ATTACHED_COUNT = 3  # Each adds about 13 bytes to every send of the cell.
 
 
 class UndatedWrite(NamedTuple):

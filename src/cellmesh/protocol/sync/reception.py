@@ -56,6 +56,8 @@ class RecordReceiver:
                     # By contention, each relay would capture other parts, and none would get all.
                     relay.grants.note_request(origin.sender, now_us)
                 return
+            for attachment in self._fragmenter.list_attachments(record):
+                state.merge_record(attachment, DISTANT_PAST_US, now_us)
             record = whole
         held = state.store.get_record(record.key)
         if origin.is_turn and (held is None or held.order <= record.order):
