@@ -617,3 +617,19 @@ def test_radio_passes_on_a_shutdown_notice_that_only_a_radio_has_relayed(start_m
     mesh.advance(15)
     mesh.apply_action("crash", ["ben"])
     mesh.wait_until(lambda: mesh.get_owner("ridge", "ana").has_shut_down, 90)
+
+
+def test_each_turn_of_a_stopping_relay_has_its_shutdown_notice(start_mesh, monkeypatch):
+    """Under heavy loss, a reader may hear no other turn within the 120 s."""
+    mesh, turn_kinds = start_mesh(), []
+    mesh.advance(120)
+
+    def record_turn(frame, _):
+        if frame.origin.is_turn and frame.origin.sender == 0:
+            turn_kinds.append(list_cell_kinds(frame))
+
+    mesh.apply_action("shutdown", ["ridge"])
+    mesh.advance(5)
+    drop_frames(monkeypatch, record_turn, receiver=1)
+    mesh.advance(30)
+    assert len(turn_kinds) >= 3 and all(END in kinds for kinds in turn_kinds)

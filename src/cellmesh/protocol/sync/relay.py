@@ -380,6 +380,8 @@ class Relay:
                 ]
                 for cell in (*recent, end):
                     self.queue.push_record(cell, CELL_EXPOSURE, now_us, now_us)
+            elif end.owner == self._context.address:  # A reader may hear only one of its turns.
+                self.queue.push_record(end, CELL_EXPOSURE, now_us, now_us)
 
     def _list_message_sizes(self, body: FrameBody, items: list[QueuedItem]) -> list[int]:
         """Return the bits of each message among `items`, or of enough of them to fill `body`."""
