@@ -259,6 +259,29 @@ def test_restored_status_yields_to_its_successor_after_a_small_clock_jump(ana, b
     assert ana.get_cell(ana, STATUS).value == "later"
 
 
+@pytest.mark.parametrize("is_successor", [False, True])
+def test_restored_status_is_ordered_against_a_write_one_second_from_it(ana, ben, is_successor):
+    """The restored boot starts its clock 4 s ahead of the one that stamped the other write."""
+    ben.wall_clock_error_s = -4
+    ben.wipe()
+    if not is_successor:
+        ana.boot({}, is_clock_set=False)
+        ana.synchronize_clocks(ben)
+        ben.merge_records(ana.write_status("other"))
+    ana.timeline.advance(1)
+    ana.boot({}, is_clock_set=False)
+    ana.write_status("on the disk")
+    snapshot = ana.take_snapshot()
+    if is_successor:
+        ana.timeline.advance(1)
+        ana.synchronize_clocks(ben)
+        ana.write_status("other")
+        ben.receive_all(ana)
+    ana.restart(snapshot).receive_all(ben)
+    ben.receive_all(ana)
+    assert ben.get_cell(ana, STATUS).value == ("other" if is_successor else "on the disk")
+
+
 def test_status_without_a_wall_clock_is_dated_by_the_first_heard_clock(ana, ben):
     """The frame that sets a clock is not accepted, so the snapshot precedes any contact."""
     ana.wall_clock_error_s = None

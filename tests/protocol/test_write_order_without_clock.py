@@ -40,6 +40,19 @@ def test_statuses_keep_their_order_above_a_lost_one(ana, ben, has_contact):
     assert exchange_statuses(ana, ben) == {"need help"}
 
 
+def test_receipt_of_an_overwritten_status_outranks_those_of_earlier_disks(ana, ben):
+    ben.wall_clock_error_s = 0
+    ben.wipe()
+    for index in range(6):
+        ana.boot({}, is_clock_set=False)
+        ana.write_status("overwritten")
+        snapshot = ana.take_snapshot()
+        ana.write_status(f"last {index}")
+        assert exchange_statuses(ana, ben) == {f"last {index}"}
+        assert exchange_statuses(ana.restart(snapshot), ben) == {f"last {index}"}
+    assert len(ben.list_receipts()) == 3
+
+
 def test_status_on_the_mesh_clock_outranks_a_lost_one_that_arrives_later(ana, ben):
     ana.synchronize_clocks(ben)
     _, lost = (ana.write_status(text) for text in ("first", "second"))

@@ -38,6 +38,7 @@ from cellmesh.protocol.core.records import (
     LOSS,
     MEMBER,
     POSITION,
+    SECOND_MS,
     SIGNED_KINDS,
     SITE,
     SITE_UNIT_M,
@@ -261,6 +262,10 @@ class NodeState:
         if self._contact_us == DISTANT_PAST_US:
             self._owner.note_contact()
             self.presence.first_contact_us = now_us
+            for receipt in list(self._pending_receipts.values()):
+                if receipt.owner == self._context.address:  # Older ones would outrank a low stamp.
+                    stamp = self.clock.compute_stamp(now_us, SECOND_MS)
+                    self._publish_record(receipt._replace(stamp=stamp))
         self._contact_us = now_us
         if self._boot_ids.get(sender) != boot_id:
             self._boot_ids[sender], self.presence.returned_us[sender] = boot_id, now_us
@@ -343,7 +348,7 @@ class NodeState:
         A reader's first message of a boot may overtake those of a lost disk without a sign of it.
         """
         if isinstance(record, Cell):
-            return tuple(list_overwrite_receipts(self.store, record.owner, record.kind))
+            return list_overwrite_receipts(self.store, record.owner, record.kind)
         if isinstance(record, Receipt) or record.session_id in dict(record.links):
             return ()
         notice = self.store.cells[FORK][record.owner] or self.store.cells[LOSS][record.owner]

@@ -12,7 +12,11 @@ import msgspec
 
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
 from cellmesh.protocol.core.clock import MILLISECOND_US, WALL_MARGIN_US, MeshClock
-from cellmesh.protocol.core.overwrites import UndatedWrite, create_overwrite_receipt, is_overwritten
+from cellmesh.protocol.core.overwrites import (
+    ProvisionalWrite,
+    create_overwrite_receipt,
+    is_overwritten,
+)
 from cellmesh.protocol.core.records import (
     CLIENT_KINDS,
     END,
@@ -50,8 +54,8 @@ class OwnCell(msgspec.Struct, array_like=True):
     # The wall clock at a write that no contact has followed, or UNSET_WALL_US; otherwise None.
     provisional_wall_us: int | None
     uptime_us: int = 0  # At the write.
-    undated_write: UndatedWrite | None = None  # If it was made without a wall clock or contact.
-    max_stamp: int = 0  # If a later boot has found it undated: the time of that boot.
+    provisional_write: ProvisionalWrite | None = None  # If its successor must publish a receipt.
+    max_stamp: int = 0  # If a later boot has dated it: it may follow the versions below this stamp.
 
 
 class Owner:
@@ -116,11 +120,13 @@ class Owner:
         self.withheld_until_us.pop(kind, None)
         own = OwnCell(stamp, value, stamp, True, None if self._has_contact else wall_us, now_us)
         session_id, write_count = self._context.session_id, 1
-        if old and (write := old.undated_write):
+        if old and (write := old.provisional_write):
             self._publish_receipt(create_overwrite_receipt(self._address, kind, write, stamp))
             write_count += write.write_count * (write.session_id == session_id)
-        if own.provisional_wall_us == UNSET_WALL_US and kind in CLIENT_KINDS:
-            own.undated_write = UndatedWrite(session_id, write_count)
+        # A wall clock dates a write to a few seconds, which suffices for the row cells.
+        needs_receipt = wall_us == UNSET_WALL_US or kind not in ROW_KINDS
+        if needs_receipt and kind in CLIENT_KINDS and not self._has_contact:
+            own.provisional_write = ProvisionalWrite(session_id, write_count)
         return self._set_cell(kind, own, now_us, False)
 
     def report_loss(self, stamp: int, now_us: int) -> None:
@@ -179,10 +185,11 @@ class Owner:
                 continue
             resolution_ms = TICK_MS if kind in ROW_KINDS else SECOND_MS
             if time_us < 0:
-                # Below that boot's later writes, whose clock may lag this one by the margin.
-                boot_us = time_us - own.uptime_us
+                # Below that boot's later writes, whose clock may lag this one by two margins.
+                boot_us, time_us = time_us - own.uptime_us, time_us - WALL_MARGIN_US
+                own.max_stamp = self._clock.compute_stamp(time_us, resolution_ms, boot_us)
                 time_us -= WALL_MARGIN_US
-                stamp = self._clock.compute_stamp(time_us, resolution_ms, boot_us) - 1
+                stamp = self._clock.compute_stamp(time_us, resolution_ms, time_us) - 1
             else:
                 stamp = self._clock.compute_stamp(time_us, resolution_ms)
             if stamp > own.stamp + margin_ms:
@@ -229,7 +236,7 @@ class Owner:
 
     def _may_follow(self, own: OwnCell, cell: Cell) -> bool:
         """Return whether an earlier boot's write may be later than `cell`, despite its stamp."""
-        write = own.undated_write
+        write = own.provisional_write
         if write and is_overwritten(self._store, self._address, cell.kind, write):
             return False
         return cell.kind in self._undated_kinds or cell.stamp < own.max_stamp

@@ -107,7 +107,10 @@ class Message(NamedTuple):
 
 
 class Receipt(NamedTuple):
-    """The inbox of `recipient` has each direct message to it among these numbers of a session."""
+    """The inbox of `recipient` has each direct message to it among these numbers of a session.
+
+    One whose recipient is its owner concerns a cell instead: see `overwrites.py`.
+    """
 
     owner: int  # The messages' sender.
     session_id: int
@@ -125,7 +128,8 @@ class Receipt(NamedTuple):
 
     @property
     def key(self) -> Key:
-        return *self[:3], 0
+        """The last field names the owner's ring of receipts: that of its messages, or of a cell."""
+        return *self[:3], self.number if self.recipient == self.owner else 0
 
     @property
     def order(self) -> tuple[int, ...]:

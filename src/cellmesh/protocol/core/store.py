@@ -36,10 +36,15 @@ RETAINED_KEY_PREFIX = "retained/"
 # Row cells change in most frames, so each sync appends one list of them to a log.
 ROW_LOG_KEY_PREFIX = "row-log/"
 MAX_ROW_LOG_SIZE = 64  # Then one list of all row cells replaces the log.
+CELL_RECEIPT_COUNT = 3  # Each adds about 10 bytes to every send of its cell.
 
 
 def _get_store_key(prefix: str, record: Record) -> str:
     return prefix + "/".join(map(str, record.key[:3]))
+
+
+def _get_ring_size(receipt: Receipt) -> int:
+    return CELL_RECEIPT_COUNT if receipt.recipient == receipt.owner else RING_SIZE
 
 
 class RecordStore:
@@ -52,7 +57,7 @@ class RecordStore:
         self._place_kinds: dict[int, tuple[int, ...]] = {}  # By owner: the held ones, ascending.
         self.rings: dict[int, dict[Link, Message]] = {}  # By sender.
         self._retained: dict[int, dict[Link, Message]] = {}  # By sender.
-        self._receipts: dict[int, dict[Link, Receipt]] = {}  # By sender. Each is a ring too.
+        self._receipts: dict[Key, dict[Link, Receipt]] = {}  # By owner and ring.
         self._sent_us: dict[Key, int] = {}  # The same bounds, by message.
         # (old, new) for each change since the caller last emptied this list, except in row cells.
         self.changes: list[tuple[Record | None, Record | None]] = []
@@ -64,7 +69,7 @@ class RecordStore:
             return self.cells[key[1]][key[0]]
         sender, link = key[0], (key[1], key[2])
         if len(key) == 4:
-            return self._receipts.get(sender, {}).get(link)
+            return self._receipts.get(key[::3], {}).get(link)
         return self.rings.get(sender, {}).get(link) or self._retained.get(sender, {}).get(link)
 
     def list_client_kinds(self, owner: int) -> tuple[int, ...]:
@@ -87,8 +92,8 @@ class RecordStore:
     def has_receipt(self, message: Message) -> bool:
         return any(each.covers_message(message) for each in self.list_receipts(message.owner))
 
-    def list_receipts(self, owner: int) -> Collection[Receipt]:
-        return self._receipts.get(owner, {}).values()
+    def list_receipts(self, owner: int, ring_index: int = 0) -> Collection[Receipt]:
+        return self._receipts.get((owner, ring_index), {}).values()
 
     def iterate_records(self) -> Iterator[Record]:
         """Yield all records except row cells."""
@@ -156,8 +161,8 @@ class RecordStore:
     def is_below_ring(self, record: Message | Receipt) -> bool:
         """Return whether `record` is not in its ring, and a whole ring of later ones is known."""
         if isinstance(record, Receipt):
-            receipts = self._receipts.get(record.owner, {})
-            is_full = len(receipts) >= RING_SIZE and record[1:3] not in receipts
+            receipts = self._receipts.get(record.key[::3], {})
+            is_full = len(receipts) >= _get_ring_size(record) and record[1:3] not in receipts
             return is_full and all(each.rank > record.rank for each in receipts.values())
         if record.link in (ring := self.rings.get(record.owner, {})):
             return False
@@ -201,14 +206,14 @@ class RecordStore:
 
     def add_receipt(self, receipt: Receipt) -> bool:
         """Return whether `receipt` is new."""
-        ring = self._receipts.setdefault(receipt.owner, {})
+        ring = self._receipts.setdefault(receipt.key[::3], {})
         old = ring.get(receipt[1:3])
         if (old is not None and old.order >= receipt.order) or self.is_below_ring(receipt):
             return False
         ring[receipt[1:3]] = receipt
         self.changes.append((old, receipt))
         self._context.defer_record(_get_store_key(RECEIPT_KEY_PREFIX, receipt), receipt)
-        if len(ring) > RING_SIZE:
+        if len(ring) > _get_ring_size(receipt):
             oldest = ring.pop(min(ring.values(), key=lambda each: each.rank)[1:3])
             self.changes.append((oldest, None))
             self._context.defer_record(_get_store_key(RECEIPT_KEY_PREFIX, oldest), None)
@@ -237,4 +242,4 @@ class RecordStore:
         for _, message in context.load_records(RETAINED_KEY_PREFIX, Message):
             self._retained.setdefault(message.owner, {})[message.link] = message
         for _, receipt in context.load_records(RECEIPT_KEY_PREFIX, Receipt):
-            self._receipts.setdefault(receipt.owner, {})[receipt[1:3]] = receipt
+            self._receipts.setdefault(receipt.key[::3], {})[receipt[1:3]] = receipt
