@@ -121,9 +121,9 @@ From `8eba59e` to the release:
 | Checker: a frame that arrives during a gone report's sync is accepted after it | Weaker, and justified: 10 ms, and the report must be withdrawn within 50 ms. It has tests on both sides of each limit. |
 | Checker: a gap from 0 covers what the range's last message knew, not its first | Weaker, but a covered message whose holder is in reach is still an `avoidable_gap_notice`. The inbox entry does say that earlier sessions may be affected. |
 | Checker, with roster changes: a revoked node is disconnected, and recipients follow their channels | As strict without roster changes. With them, these follow the feature. A revoked node is excused from the revocation on, also at readers that have not heard of it. |
-| Checker, with roster changes: a revoked sender's outstanding deliveries are not due, nor those to a reader that was off the channel at any time since the send, which may also come marked late | Weaker than needed. A message that was lost long before a later revocation or change of channels is excused too. Only the roster audit checks that a joining reader gets earlier messages. |
+| Checker, with roster changes: a revoked sender's outstanding deliveries are not due, nor those to a reader that was off the channel at any time since the send, which may also come marked late | Weaker than needed. A message that was lost long before a later revocation or change of channels is excused too. Only the roster audit checks that a joining reader gets earlier messages. Since then, a skip or reordering before the change counts, and so does a delivery that was open for 120 s. |
 | `test_long_messages_cross_eight_limited_repeaters` | Mixed. Seeds 2 and 3 now pass, but the expected failure moved to seed 1, which had passed. A false gone report now always fails it. |
-| `test_sets_renew_a_weak_reader_while_another_partition_ages` | Weaker. It lost the assertion that no owner's risk calls for a set, so it no longer shows that the weak reader's rule is what sends them. |
+| `test_sets_renew_a_weak_reader_while_another_partition_ages` | Weaker. It lost the assertion that no owner's risk calls for a set, so it no longer shows that the weak reader's rule is what sends them. A second case has the assertion again. |
 | `test_wiped_owner_shows_no_earlier_status_before_the_later_one_returns` waits 65 s instead of 80 s | Weaker, as the delay went from 90 to 75 s. It still covers the 62 s that the audits measured, and is stricter than the expected failure that it replaced. |
 | `test_repair_ends_after_disks_are_lost_during_two_rings_of_messages` | Seeds 7, 18 and 29 now pass, and seed 30 is a new, strict expected failure with a known issue. |
 | Two tests of wiped owners accept `last_known` at the owner | They follow the fix above. Other readers must still show the value. |

@@ -44,6 +44,46 @@ We did not expire the message: a real walk-in that appears later still gets it, 
 **Two stalls of repair** showed in `test_retention.py`. A relay's sweep rounded its random bound so coarsely that none of 400 covered the oldest of 128 records, so a radio's old message
 was found after 15 minutes; the bound now has little slack. And a reader asked for one hole of a chain at a time, at 15 s each; it now names them all.
 
+## The second search
+
+10,000 more `tiny` seeds gave 18 wrong answers, and the audits three. For a gap notice, we listed each frame of the holder with its receivers.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 6400970, 7000290 with `--fire-day --roster` | **The checker's error.** It replayed the nodes by address, and so expanded a gap from number 0 before it knew what a sender of a higher address had recovered. The reader had its notice | It reads the senders first |
+| Two audits; probably 5000564, which no longer fails | A reader that knew no earlier message got the overtaking one first, and `FORK` only by a separate repair | `FORK` or `LOSS` travels with each message that has no link within its session. `LOSS` gives the notice too |
+| 6102401 | The reader gave up while it was receiving the fragments of that message | A fragment of an old record extends the wait |
+| 6001459 | The holder had been away for 100 s, too short to count as a return | A node that is first heard during the wait gets half a timeout |
+| 6001704 | The returned holder's turns collided for 150 s | A node that returns gets a catch-up time |
+| An audit | A reader gave up on a walk-in's message for lack of an identity that all repeaters held | A relay must be seen to lack the identity |
+| 6200571, 6201947, 6300990, 6302048, 6302400, 6200325 | A backup from between a write and its boot's first contact was restored. The write was dated at the new boot, above its successors | [Receipts for overwritten writes](#provisional-writes) |
+| 6301924, and 3 of 800 dense seeds | An earlier disk's version with an equal value passed for the held write with a raised stamp | Its stamp must also be within 35 s of that write. A shown text keeps its own proof, which the telemetry's fork had erased |
+| 6401585 | At 50% loss, a reader heard one turn of the stopping owner, and that one lacked the notice | Each of its turns has it. No rule can meet the 120 s for certain under random loss |
+
+2061 no longer reports late. The dense seeds have 3 to 5 nodes and 6 to 14 faults of disks, clocks and partitions.
+
+**What failed.** A gap timeout of at least the catch-up time, and a whole timeout for each node's first evidence, both kept a later message back for over 120 s.
+We also rejected waiting for every silent node until it is gone: a call for help would wait 15 minutes for any radio that is off, and a gap notice discards nothing.
+
+### Provisional writes
+
+A disk with a write that no contact has followed looks the same after a restart and after a restore. Only the disk that went on can tell, so it must publish something.
+
+| Option | Why not |
+|---|---|
+| A tag in the stamp's milliseconds | It names one boot, 6302048 needs two, and those bits count bursts |
+| One cell that lists such boots | The restored disk's own version replaces the one that it needs to hear |
+| Wait for that list, then raise the stamp | The holder can be away for any time |
+| Ancestors in each version | Rows have no room, and every stored hash changes |
+| **A receipt for each overwritten write, sent with the cell** | Chosen. Receipts have keys of their own, an acknowledgement and a code. Whoever has a text's successor has the receipt |
+
+The owner no longer raises an undated write to its boot time in advance. It raises it just above each version that arrives without that write's receipt.
+A row has no receipts, so the owner waits for the relay to return the cell as a record. Only boots without a wall clock make receipts for row cells; otherwise every start would send two.
+
+Three mistakes on the way. We first put the receipts before each fragment, which left no room in a window, and 3 of 800 statuses never left their radio; a record and its attachments are now split as one.
+The receipts shared the ring of the delivery receipts and evicted those, which the core search found with a ring of 4; each cell now has a ring of three.
+And a receipt from before the first contact has an undated stamp, which the ring would drop first, so it is stamped again at that contact.
+
 ## Undecidable
 
 In each row, the node has the same disk, clocks and frames in both runs, and the promises need different answers. Each test asserts what cellmesh does.
@@ -52,29 +92,26 @@ In each row, the node has the same disk, clocks and frames in both runs, and the
 |---|---|---|
 | A wiped owner shows an earlier value of its own after those 75 s | The later write was never made | Its only holder can be away for any time, and the other run must converge in 120 s |
 | A whole directory is replaced by a copy | Every node was switched off at the copy | [No disk has a trace of the later write](bug-restored-owner-shows-old-value.md) |
-| A gap notice just after the holder starts, or after a heal | The holder never returns | It has sent nothing yet, and the other run must not block later messages for ever |
+| A gap notice just after the holder starts, or after a heal | The holder is switched off just before, and never returns | No frame of it has reached the reader through any node, and the other run must not block later messages for ever |
 | Two lost disks, of which one wrote on a clock that no wall clock had set | The two writes in the other order | Both orders leave equal records, and neither disk knew of the other. Only ages could tell, and a holder's restart loses them |
 | A replay at a node whose clock is behind shows an old value, or too low an age (700325) | The node was wiped at the time of the recording | [Only an answer from each owner to each reader would](bug-replay-shows-old-value.md) |
 
-The checker cannot know what a node could see, so it still counts the last three in a run. We added no exemption, so the search still fails on them. `hide_message` makes a gap notice at a heal
-far more frequent: 3 of about 1,800 seeds, 0.1 to 2.6 s after the heal (930060 with `--fire-day`, 5000919, 5001211).
+The checker cannot know what a node could see, so it still counts the last two in a run. For the gap notice it follows the receptions from the holder's return on, and excuses the notice
+only if none leads to the reader, for at most 120 s. That holds for 6000006, 6000147, 6101263, 6302142 and 6302351, 0.9 to 40 s after a heal. A second reader (a model) accepted the change.
+A notice still counts if a frame of the holder has reached a relay, and that relay's next turn has reached the reader without a word of it. A flag in every frame would decide that, and we did not add one.
 
 ## Not fixed
 
-These need a lost disk, and a wall clock that is unset or has stepped. With today's records each has a mirror with the same inputs, but more data would decide them.
+These need a lost disk, and a clock that is far off or has stepped. With today's records each has a mirror with the same inputs, but more data would decide them.
 
 | Seeds | Case | Mirror | What would decide it |
 |---|---|---|---|
-| 715443, 770636, 1136 with `--fire-day` | A backup from between a clockless write and the first frame is restored, and that write wins | A wipe, a write and a restart before the first frame | Each version names the undated writes that precede it |
-| 609777, 800312 | The wall clock steps between such a write and the next boot, and the write loses | An old backup of a radio whose clock is steadily wrong | Each version has its wall time |
-| 712270 | A jump of the mesh clock raised a lost write above a later one, and the owner restarted | The lost write was the later one | Each version names its disk |
+| 609777, 800312 | The wall clock steps between a provisional write and the next boot, and the write loses | An old backup of a radio whose clock is steadily wrong | Each version has its wall time |
+| 712270, 6101330 | A jump of the mesh clock raised a lost write above a later one, and the owner restarted or lost that too | The lost write was the later one, on a third clock | Each version names its disk |
+| A dense seed | A wiped owner wrote on a mesh clock that a wrong wall clock had set back, and restarted before it heard its earlier write | A backup from a time at which its own wall clock was ahead | Each version has its wall time |
 
-In 5000564, a reader's reset notice named the lost session and not the later one, which the checker does not accept. The overtaken message was marked.
-
-In 2061, a canyon of 53 nodes under loss, a shutdown notice reached two nodes and not six other readers within 120 s. It is not traced, and the seed no longer fails.
-
-We designed, and did not build, one cell that lists the boots whose writes have been dated. The owner would have to withhold its write until it knows that it has the newest such list,
-which it never does, and every boot without a wall clock would send one. A list in each version is the ancestor list that the [core](core.md) removed, and rows have no room for it.
+A list in each version is the ancestor list that the [core](core.md) removed, and rows have no room for it. A record of each boot's clock error would mislead after a wipe, which forgets whether one is in force.
+A backup that is more than three overwritten provisional writes of a cell old can still win, because its receipt has left the ring.
 `cellmesh restore` into the same directory is not affected, because it keeps the newest own cells.
 
 ## Planted bugs
