@@ -127,6 +127,17 @@ def test_reader_waits_for_a_holder_that_returns_from_a_short_absence(ana, ben, c
     assert ben.deliver_records(missing) == ["a", "b"]
 
 
+def test_returned_holder_gets_a_catch_up_time_even_if_the_gap_timeout_is_shorter(
+    ana, ben, cho, ridge
+):
+    ben.gap_timeout_us = 60 * SECOND_US
+    ben.restart().wait_with_relay(ridge, GAP_TIMEOUT_S)
+    ben.merge_records(send_two_messages(ana, ben)[1])
+    ben.synchronize_clocks(cho)
+    assert ben.wait_with_relay(ridge, 120) == []
+    assert ben.wait_with_relay(ridge, 60) == EXPECTED_GAP
+
+
 @pytest.mark.parametrize(("age_s", "expected"), [(1, EXPECTED_GAP), (HOUR_S, [])])
 def test_reader_waits_while_fragments_of_an_old_record_arrive(ana, ben, ridge, age_s, expected):
     ben.merge_records(send_two_messages(ana, ben)[1])

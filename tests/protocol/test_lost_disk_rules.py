@@ -3,7 +3,7 @@
 import pytest
 
 from cellmesh.protocol.context import SECOND_US
-from cellmesh.protocol.core.records import LOSS, POSITION, STATUS, create_copy
+from cellmesh.protocol.core.records import LOSS, POSITION, STATUS, TELEMETRY, create_copy
 from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.values import RING_SIZE
 from tests.support.protocol_stack import ProtocolStack
@@ -241,6 +241,27 @@ def test_reader_shows_a_version_of_a_lost_disk_only_once_its_owner_names_it(
     latest = write_version(ana, kind, 2)
     ben.receive_all(ana)
     assert ben.view_owner(ana).cells[kind].copy == create_copy(ben.context.network, latest)
+
+
+def test_reader_withholds_a_lost_disks_status_that_follows_its_telemetry(ana, ben):
+    """Only a full row has proven the later status, and the earlier telemetry revokes that row."""
+    ana.state.write_cell(TELEMETRY, 1, ana.now_us)
+    earlier_cells = (ana.get_cell(ana, TELEMETRY), ana.write_status("earlier"))
+    ana.timeline.advance(600)
+    for node in (ana, ben):
+        node.wall_clock_error_s = None
+        node.wipe()
+    ana.synchronize_clocks(ben)
+    ana.state.write_cell(TELEMETRY, 2, ana.now_us)
+    ben.merge_records(write_version(ana, STATUS, 1))
+    ben.timeline.advance(30)
+    assert ben.receive_frame(ana, (), [(ana, Form.FULL)])
+    assert ben.view_owner(ana).cells[STATUS].copy.value == "status 1"
+    ana.wall_clock_error_s = 0
+    ben.synchronize_clocks(ana.wipe())
+    ana.timeline.advance(ben.grid.catch_up_us // SECOND_US + 1)
+    ben.merge_records(*earlier_cells)
+    assert STATUS not in ben.view_owner(ana).cells
 
 
 def test_restored_status_yields_to_its_successor_after_a_small_clock_jump(ana, ben):

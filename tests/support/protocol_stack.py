@@ -55,6 +55,7 @@ class ProtocolStack:
         self.timeline = timeline or Timeline()
         self.timeline.nodes.append(self)
         self.wall_clock_error_s = 0  # None if the wall clock is unset. It applies from a boot.
+        self.gap_timeout_us = None  # The catch-up time by default. It applies from a boot.
         self.records = {}  # The disk.
         self.events = []
         self.shown_copies = []
@@ -86,7 +87,7 @@ class ProtocolStack:
             BootContext(self.provisioning, self.records, self._rng, wall_s, {})
         )
         bodies = MessageBodies(self.provisioning.private_key)
-        self.state = NodeState(self.context, bodies, self.grid.catch_up_us)
+        self.state = NodeState(self.context, bodies, self.grid.catch_up_us, self.gap_timeout_us)
         self.framer = Framer(self.context, self.grid, self.state)
         if is_clock_set:
             self.state.note_clock(None, 0)
