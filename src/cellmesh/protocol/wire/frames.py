@@ -37,6 +37,7 @@ class Fragment(NamedTuple):
 class Update(NamedTuple):
     content: Record | Fragment
     created_us: int  # A lower bound; negative if unknown.
+    attachments: tuple[Record, ...] = ()  # They precede `content`, as updates of their own.
 
 
 class Acknowledgement(NamedTuple):
