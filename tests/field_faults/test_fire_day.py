@@ -26,6 +26,16 @@ def list_missing(mesh, message_id):
     return [mesh.setup.scenario.nodes[address].name for address in view.missing]
 
 
+def send_unconfirmed_order(mesh, sender):
+    """Return the id of an acknowledged order, whose sender has ignored all confirmations so far."""
+    exchange = mesh.get_node(sender)._gossip.uplink.confirmations
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(exchange, "receive_item", lambda *_: None)
+        order = mesh.send_message(sender, "#all", "evacuate", confirm=True)
+        mesh.wait_until(lambda: mesh.get_message_state(order) is WriteState.ACKNOWLEDGED, 60, 0.1)
+    return order
+
+
 def restart_node(mesh, name, *disk_actions):
     for action in ("crash", *disk_actions, "start"):
         mesh.apply_action(action, [name])
@@ -132,8 +142,7 @@ def test_order_waits_silently_for_a_reader_that_is_off_for_an_hour(start_mesh):
 @pytest.mark.parametrize("fault", ["reader_dies", "relay_loses_disk"])
 def test_sender_that_was_off_learns_every_confirmation(start_mesh, fault):
     mesh = start_mesh(duration_s=2000)
-    order = mesh.send_message("ana", "#all", "evacuate", confirm=True)
-    mesh.wait_until(lambda: mesh.get_message_state(order) is WriteState.ACKNOWLEDGED, 60, 0.1)
+    order = send_unconfirmed_order(mesh, "ana")
     mesh.apply_action("crash", ["ana"])
     mesh.advance(120)
     if fault == "reader_dies":
@@ -179,8 +188,7 @@ def test_order_is_confirmed_across_a_partition(shape, tmp_path):
     mesh = start_valley(generate_scenario(settings), tmp_path)
     nodes = mesh.setup.scenario.nodes
     sender = next(index for index, node in enumerate(nodes) if "#all" in node.channels)
-    order = mesh.send_message(sender, "#all", "evacuate", confirm=True)
-    mesh.wait_until(lambda: mesh.get_message_state(order) is WriteState.ACKNOWLEDGED, 60, 0.1)
+    order = send_unconfirmed_order(mesh, sender)
     mesh.apply_action("partition", [sender])
     mesh.advance(600)
     assert len(list_missing(mesh, order)) > 5

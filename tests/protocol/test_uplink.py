@@ -137,8 +137,11 @@ def test_notice_reserves_a_window_for_the_last_status(start_mesh, has_last_statu
     if has_last_status:
         radio.node.write_status(radio.now_us, "need help")
     radio.node.begin_shutdown(radio.now_us)
-    body = radio.node._gossip.uplink.build_report(slot, False, radio.now_us).body
-    assert (list_cell_kinds(body), Reservation in map(type, body.items)) == ([END], has_last_status)
+    uplink = radio.node._gossip.uplink
+    bodies = [uplink.build_report(slot, is_extra, radio.now_us).body for is_extra in (False, True)]
+    # An end with a text hash may fill a report, and the reservation then has one of its own.
+    assert (Reservation in map(type, bodies[0].items)) == has_last_status
+    assert list_cell_kinds(bodies[has_last_status]) == [END]
 
 
 def test_windows_of_a_radio_that_hears_no_node_show_its_clock(start_mesh):

@@ -11,11 +11,13 @@ from cellmesh.protocol.core.records import END
 from cellmesh.protocol.effects import GapNoticed, HistoryReset
 from cellmesh.protocol.interface import OwnerState, WriteState
 from cellmesh.protocol.node import CellNode
+from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.values import CellKind, unpack_telemetry
 from cellmesh.protocol.wire.frames import Filter, Update
 from tests.support.frame_loss import drop_frames, list_cell_kinds
 from tests.support.inbox import read_texts
 from tests.support.inbox_events import get_lateness
+from tests.support.small_mesh import wait_for_non_relay
 
 
 def restart_node(mesh, node, *disk_actions):
@@ -42,9 +44,11 @@ def assert_ordered_or_announced(mesh, reader, is_fork_visible=True):
     )
     assert "reset" in entries[:notice_end]
     assert sorted(entry for entry in entries if entry != "reset") == ["first", "second"]
-    assert get_lateness(mesh.read_inbox(reader)[-1].event) is (
-        None if entries[-1] == "first" else False
-    )
+    # The last was sent before the other's delivery, so only a link to the other proves the order.
+    events = [entry.event for entry in mesh.read_inbox(reader)]
+    earlier, last = (each for each in events if not isinstance(each, HistoryReset))
+    links = mesh.get_node(reader)._state.store.get_record(last.message_id).links
+    assert get_lateness(events[-1]) is (False if earlier.message_id[1:] in links else None)
     assert mesh.finish().violations == []
 
 
@@ -522,21 +526,22 @@ def test_radio_returns_telemetry_that_its_wiped_owner_and_the_relay_lack(start_m
 def test_text_from_the_next_boot_does_not_complete_a_shutdown_notice(start_mesh, monkeypatch):
     """The reader has the notice but not its status, which is the first item that it hears next."""
     mesh = start_mesh(["ana", "ben"])
+    owner = wait_for_non_relay(mesh, ["ana", "ben"])  # A turn would hold the notice and the status.
 
     def is_lost(frame, _):
         has_status = CellKind.STATUS in list_cell_kinds(frame)
-        return frame.origin.sender == 1 and has_status != is_restarted
+        return frame.origin.sender == mesh.get_index(owner) and has_status != is_restarted
 
     is_restarted = False
     drop_frames(monkeypatch, is_lost)
-    mesh.write_cell("ana", StatusWrite("".join(random.Random(1).choices(string.printable, k=30))))
-    mesh.apply_action("shutdown", ["ana"])
+    mesh.write_cell(owner, StatusWrite("".join(random.Random(1).choices(string.printable, k=30))))
+    mesh.apply_action("shutdown", [owner])
     mesh.advance(45)
-    assert mesh.get_owner("ridge", "ana").is_last_write_missing
-    restart_node(mesh, "ana")
+    assert mesh.get_owner("ridge", owner).is_last_write_missing
+    restart_node(mesh, owner)
     is_restarted = True
-    mesh.wait_until(lambda: not mesh.get_owner("ridge", "ana").is_last_write_missing, 30, 0.1)
-    assert mesh.get_owner("ridge", "ana").state is not OwnerState.GONE
+    mesh.wait_until(lambda: not mesh.get_owner("ridge", owner).is_last_write_missing, 30, 0.1)
+    assert mesh.get_owner("ridge", owner).state is not OwnerState.GONE
 
 
 def test_message_follows_its_gap_notice_if_the_holder_starts_just_before_the_timeout(start_mesh):
@@ -611,7 +616,7 @@ def test_radio_passes_on_a_shutdown_notice_that_only_a_radio_has_relayed(start_m
         repeater,
     )
     drop_frames(monkeypatch, lambda frame, _: not frame.origin.is_turn, holder)
-    drop_frames(monkeypatch, lambda frame, _: Filter in map(type, frame.items))  # No repair.
+    monkeypatch.setattr(Repair, "receive_filter", lambda *_: None)
     mesh.apply_action("shutdown", ["ana"])
     mesh.wait_until(lambda: mesh.get_owner("cho", "ana").state is OwnerState.GONE, 60)
     mesh.advance(15)

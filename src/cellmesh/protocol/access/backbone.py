@@ -48,6 +48,7 @@ class Backbone:
         self._roots_learned_us: dict[int, int] = {}  # By rank.
         self._recruited_us = DISTANT_PAST_US
         self._named_us = DISTANT_PAST_US  # When a radio last named this node as its parent.
+        self._child_us = DISTANT_PAST_US  # The same for any node but a root, which needs no route.
         self._is_root = False
         self._advertised_route: Route | None = None
         self._advertised_us = DISTANT_PAST_US
@@ -134,6 +135,15 @@ class Backbone:
         lease_us = (LEASE_LAPS + RESIGNATION_LAPS) * self._grid.turn_interval_us
         return not self._context.is_repeater and now_us < self._named_us + lease_us
 
+    def is_leaf(self, now_us: int, lap_count: int = LEASE_LAPS + RESIGNATION_LAPS) -> bool:
+        """Return whether this radio's parent is a repeater, and it has had no child for so long."""
+        return (
+            not self._context.is_repeater
+            and self.route is not None
+            and self.route.parent in self._grid.initial_colours
+            and now_us >= self._child_us + lap_count * self._grid.turn_interval_us
+        )
+
     def renew_lease(self, now_us: int) -> None:
         """Relay for a backlog. It needs no time to find another parent, so the lease is short."""
         elapsed_us = (LEASE_LAPS - BACKLOG_LEASE_LAPS) * self._grid.turn_interval_us
@@ -141,6 +151,7 @@ class Backbone:
 
     def is_resigning(self, now_us: int) -> bool:
         is_expired = now_us > self._recruited_us + LEASE_LAPS * self._grid.turn_interval_us
+        is_expired |= self.is_leaf(now_us, LEASE_LAPS)  # A child answers by naming its parent.
         return is_expired and not (self._context.is_repeater or self._is_root)
 
     def note_route(self, sender: int, neighbour: Neighbour, route: Route, now_us: int) -> bool:
@@ -151,6 +162,8 @@ class Backbone:
             self._root_ticks[route.root_rank] = (route.root_tick, now_us)
         if route.parent == self._context.address:
             self._recruited_us = now_us
+            if route.cost:
+                self._child_us = now_us
             if sender not in self._grid.repeaters:
                 self._named_us = now_us
             return not self.is_relay
@@ -185,7 +198,7 @@ class Backbone:
             and (
                 parent is None
                 or not self._is_relaying(parent, now_us)
-                or (parent.usage is not None and parent.usage.is_resigning)
+                or (parent.usage is not None and parent.usage.is_resigning and not self._is_root)
             )
         )
 

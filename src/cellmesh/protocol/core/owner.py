@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 
-from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US, NodeContext
 from cellmesh.protocol.core.clock import MILLISECOND_US, WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.records import (
     CLIENT_KINDS,
@@ -176,10 +176,12 @@ class Owner:
             self._clock.offset_us,
             self._store.written_us,
         )
+        # Readers take a row from after the end for a proof by the next boot.
+        mesh_us = self._own[END].stamp * MILLISECOND_US if self.is_ended else NEVER_US
         return build_row(
             address,
             form,
-            (now_us + offset_us) // TICK_US,
+            min(mesh_us, now_us + offset_us) // TICK_US,
             (self.get_cell(POSITION), self.get_cell(TELEMETRY)),
             (written_us[POSITION][address] + offset_us, written_us[TELEMETRY][address] + offset_us),
             self._compute_text_hash() if form is Form.FULL else 0,

@@ -251,7 +251,8 @@ class Gossip:
         # A radio that was cut off relays until it has a route, but needs no other node's mail.
         backbone = self._backbone
         is_leaf = is_dense and not (context.is_repeater or backbone.has_dependent_radio(now_us))
-        self._repair.set_role(backbone.is_relay and not is_leaf, now_us)
+        is_quiet = not is_dense and backbone.is_leaf(now_us)
+        self._repair.set_role(backbone.is_relay and not (is_leaf or is_quiet), now_us)
         if not self._backbone.is_relay:
             self.relay, self._window.are_turns_lost = None, False
         elif self.relay is None:
@@ -265,6 +266,8 @@ class Gossip:
             for record in self._offers.list_records():
                 relay.offer_record(record, 1, now_us)
             self._offers.clear_records()
+        if self.relay is not None:
+            self.relay.is_leaf = is_quiet
         self._records.relay = self._dispatcher.relay = self.relay
 
     def _draw_lease(self, now_us: int) -> bool:
@@ -308,8 +311,10 @@ class Gossip:
         elif activity is Activity.ANNOUNCEMENT:
             if now_us >= self._announcer.window_due_us:
                 frame = self._announcer.build_frame(slot, now_us)
-        elif activity is Activity.TURN and self._announcer.claim_turn(
-            self._offers.relay_count, now_us
+        elif (
+            activity is Activity.TURN
+            and not (self.relay and self.relay.is_leaf)
+            and self._announcer.claim_turn(self._offers.relay_count, now_us)
         ):
             frame = self._announcer.build_frame(slot, now_us)
         elif is_advertisement:

@@ -57,12 +57,14 @@ class RecordReceiver:
             record = whole
         created_us = DISTANT_PAST_US if mesh_us < 0 else mesh_us - state.clock.offset_us
         held = state.store.get_record(record.key)
-        if origin.is_turn and (held is None or held.order <= record.order):
+        if is_echo := origin.is_turn and (held is None or held.order <= record.order):
             self._note_echo(record, reception, now_us)
         is_new = state.merge_record(record, created_us, now_us)
         self.spread_changes(now_us)
         if relay is not None:
             relay.queue.note_heard_record(record, exposure, origin.sender)
+            if relay.is_leaf and is_echo and not reception.is_local:
+                relay.queue.remove_item(record.key)
             relay.acknowledgements.add_exposure(record, exposure * is_whole)
             # A relay repeats only its own records until they are acknowledged.
             is_awaited = not origin.is_turn or self._is_author(origin.sender, record)
@@ -152,6 +154,8 @@ class RecordReceiver:
         )
 
     def _note_echo(self, record: Record, reception: Reception, now_us: int) -> None:
-        if not self._needs_repeater(record, reception, now_us):
+        # A radio that relays its own record may reach no other relay.
+        is_own_send = reception.is_local and record.owner == reception.origin.sender
+        if not (is_own_send or self._needs_repeater(record, reception, now_us)):
             self._uplink.note_echo(record, now_us)
         self._state.note_held_elsewhere(record)

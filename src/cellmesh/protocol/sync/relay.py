@@ -8,10 +8,11 @@ from cellmesh.protocol.access.coverage import Coverage
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
-from cellmesh.protocol.core.presence import SHUTDOWN_NOTICE_US
+from cellmesh.protocol.core.presence import GONE_TIMEOUT_US, SHUTDOWN_NOTICE_US
 from cellmesh.protocol.core.recipients import is_direct, map_recipient_names
 from cellmesh.protocol.core.records import (
     END,
+    FORK,
     MEMBER,
     REVOCATION,
     ROW_KINDS,
@@ -110,6 +111,7 @@ class Relay:
         self._answer_budget_bits = ANSWER_CAPACITY_TURNS * self._turn_bits
         self._relay_count = 0  # The others that this one hears.
         self._unsent_message_count = 0  # Those that the last turn left.
+        self.is_leaf = False  # Then the repeaters reach all its readers, and it does no repair.
         self.queue = GossipQueue(grid)
         self.acknowledgements = PendingAcknowledgements(state.store)
         self.grants = WindowGrants(grid)
@@ -278,12 +280,13 @@ class Relay:
 
     def fill_window(self, body: FrameBody, now_us: int) -> bool:
         """Return whether to send `body`. A window is contended, so that counts as no exposure."""
-        items = self.queue.list_window_items(now_us)
+        items, added_count = self.queue.list_window_items(now_us), 0
         for item in items:
             item.has_had_window = True
-            body.add_item(create_update(self._state, item.record))
+            if add_update(body, self._state, item.record):
+                added_count += 1
         # A frame would not shorten a backlog, and would keep this relay from receiving radios.
-        return 0 < len(items) == len(body.items) and not self.grants.is_contended(now_us)
+        return 0 < len(items) == added_count and not self.grants.is_contended(now_us)
 
     def _add_repair(
         self, body: FrameBody, answers: list[QueuedItem], due_bits: int, is_idle: bool, now_us: int
@@ -291,7 +294,7 @@ class Relay:
         """`due_bits` is the size of what waits behind. It keeps the room beyond repair's share."""
         repair, rng = self._repair, self._context.rng
         # Known differences mostly go first: finding more of them does not shorten a backlog.
-        are_answers_first = rng.random() > REPAIR_FIRST_SHARE
+        are_answers_first = self.is_leaf or rng.random() > REPAIR_FIRST_SHARE
         mail = [item for item in answers if not isinstance(item.record, Cell)]
         cells = [item for item in answers if isinstance(item.record, Cell)]
         classes = [(mail, MAIL_ANSWER_SHARE), (cells, CELL_ANSWER_SHARE)]
@@ -303,7 +306,7 @@ class Relay:
             body, int(body.free_bits * (1 - REQUEST_SHARE)) if due_bits else 0, now_us
         )
         repair.summarizer.add_splits(body, int(body.free_bits * (1 - REQUEST_SHARE)))
-        if are_answers_first and any(item.demand > 0 for item in mail[1:]):
+        if are_answers_first and (self.is_leaf or any(item.demand > 0 for item in mail[1:])):
             return
         summary_count, min_score = (IDLE_SUMMARY_COUNT, 0.25) if is_idle else (1, 1.0)
         if self.queue.has_parallel_paths() and not is_idle:
@@ -430,7 +433,7 @@ class Relay:
             update = create_update(self._state, item.record)
             item_reserve_bits = 0 if purpose and not index else reserved_bits
             item_purpose = None if item.is_pushed else purpose
-            if body.add_item(update, item_purpose, item_reserve_bits):
+            if add_update(body, self._state, item.record, item_purpose, item_reserve_bits):
                 item.offset = 0
                 self.queue.note_send(item, 1)
                 if item.heading:
@@ -452,3 +455,23 @@ def create_update(state: NodeState, record: Record) -> Update:
     if held != record:
         return Update(record, DISTANT_PAST_US)
     return Update(record, state.store.get_created_us(record) + state.clock.offset_us)
+
+
+def add_update(
+    body: FrameBody,
+    state: NodeState,
+    record: Record,
+    purpose: Purpose | None = None,
+    reserved_bits: int = 0,
+) -> bool:
+    """Add `record` if it fits; return whether. A message at a fork takes the notice with it.
+
+    A reader that missed the frames with the notice would otherwise deliver it out of order.
+    """
+    if not body.add_item(create_update(state, record), purpose, reserved_bits):
+        return False
+    fork = state.store.cells[FORK][record.owner] if isinstance(record, Message) else None
+    if fork is not None and 0 <= record.stamp - fork.stamp < GONE_TIMEOUT_US // 1000:
+        if (notice := create_update(state, fork)) not in body.items:
+            body.add_item(notice, purpose)
+    return True

@@ -369,7 +369,7 @@ class Repair:
             return
         self._awaited_topics.add(sender)
         max_interval_us = (
-            grid.gap_timeout_us // 4
+            grid.gap_timeout_us // 4 - grid.lap_us * body.origin.is_turn  # The wait for a turn.
             if own_requests
             else MAX_REQUEST_INTERVAL_LAPS * grid.turn_interval_us
         )

@@ -22,6 +22,7 @@ from cellmesh.protocol.sync.window import Window
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     LIVENESS_STEP_US,
+    Item,
     Reservation,
     Route,
     Rows,
@@ -79,6 +80,7 @@ class Uplink:
         self._evidence_window_us = 0  # When old evidence of this owner last called for a window.
         self._needs_window = False  # For a row or a route that does not fit into a report slot.
         self._needs_route = False  # In that window, so that a neighbour can offer a better one.
+        self._is_reservation_first = False  # In the last shutdown notice.
 
     def find_report_slot(self, first_slot: int) -> int:
         member_count = self._state.directory.count_members()
@@ -145,6 +147,7 @@ class Uplink:
         since_us = now_us - SILENT_PARENT_LAPS * self._grid.turn_interval_us
         # All radios of a repeater would become roots at once, so they wait for its restart.
         is_cut_off = turn_us < since_us and self._backbone.has_radio_parent()
+        is_cut_off &= not self._backbone.is_root  # Its partner only acknowledges its records.
         if not self._context.is_repeater:
             self._backbone.estimate_interference(self.reporter.count_unheard_cycles(now_us))
         if parent is None or not (is_cut_off or self.window.has_due_records(False, now_us)):
@@ -367,10 +370,16 @@ class Uplink:
     def _build_notice(self, end: Record, slot: int, now_us: int) -> OutgoingFrame | None:
         """Return a report with the session's end. Radios that stop together need many windows."""
         frame = self._framer.create_frame(slot)
-        is_added = frame.body.add_item(create_update(self._state, end))
-        self._retry_us = now_us + SPREAD_ROUNDS * self._grid.round_us if is_added else NEVER_US
-        if len(self._state.unacknowledged) > 1 or not is_added:  # Those need a window in time.
-            frame.body.add_item(Reservation(self._context.address))
+        body, update = frame.body, create_update(self._state, end)
+        has_room = body.count_bits(update) <= body.free_bits
+        self._retry_us = now_us + SPREAD_ROUNDS * self._grid.round_us if has_room else NEVER_US
+        items: list[Item] = [update]
+        if len(self._state.unacknowledged) > 1 or not has_room:  # Those need a window in time.
+            # Most ends leave no room for a reservation, so the two alternate as the first item.
+            self._is_reservation_first ^= True
+            items.insert(not self._is_reservation_first, Reservation(self._context.address))
+        for item in items:
+            body.add_item(item)
         return frame
 
     def _is_unanswered(self, slot: int, now_us: int) -> bool:
