@@ -539,6 +539,7 @@ def test_text_from_the_next_boot_does_not_complete_a_shutdown_notice(start_mesh,
     mesh.advance(45)
     assert mesh.get_owner("ridge", owner).is_last_write_missing
     restart_node(mesh, owner)
+    mesh.set_link_blocked(owner, "ben" if owner == "ana" else "ana", True)  # No node forwards it.
     is_restarted = True
     mesh.wait_until(lambda: not mesh.get_owner("ridge", owner).is_last_write_missing, 30, 0.1)
     assert mesh.get_owner("ridge", owner).state is not OwnerState.GONE
