@@ -156,8 +156,8 @@ class FrameDispatcher:
             if self.relay is not None:
                 self.relay.rows.note_rows(rows, (), 0, now_us)
         self._liveness.merge_set(item, now_us)
-        if self._grid.are_turns_limited and frame.origin.sender in self._grid.initial_colours:
-            self._liveness.renewals.note_heard_set(frame.origin.sender, item)
+        if self._grid.are_turns_limited:
+            self._liveness.note_limited_set(frame.origin, item, now_us)
         if frame.origin.is_turn:
             if not (is_local := self._is_local_turn(frame.origin.sender)):
                 uplink.voucher.note_set(item)

@@ -22,11 +22,13 @@ from cellmesh.protocol.sync.peers import PeerRepair
 from cellmesh.protocol.sync.queue import FRONT_EXPOSURE
 from cellmesh.protocol.sync.reception import RecordReceiver
 from cellmesh.protocol.sync.relay import Relay
+from cellmesh.protocol.sync.renewals import ANSWER_ROUNDS
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.uplink import Uplink
 from cellmesh.protocol.sync.urgency import URGENT_SLOT_COUNT
 from cellmesh.protocol.sync.window import BACKLOG_RECORD_COUNT, Window
 from cellmesh.protocol.wire.envelope import HIGH_SLOT_SIZE_BYTES
+from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     Congestion,
     PeerMarker,
@@ -53,6 +55,7 @@ class Activity(Enum):
     ADVERTISEMENT = auto()
     ANNOUNCEMENT = auto()  # Of the network key, in a window.
     PEER_FRAME = auto()
+    RENEWAL = auto()  # A radio's exact liveness set, in a window.
     CLOCK_TURN = auto()  # An empty frame with the clock. It does not make its sender a relay.
 
 
@@ -143,6 +146,9 @@ class Gossip:
             slots[Activity.URGENT_REPORT] = (
                 grid.find_slot(SlotKind.WINDOW, first_slot + URGENT_SLOT_COUNT) - URGENT_SLOT_COUNT
             )
+        if Activity.RENEWAL not in slots and self._needs_window_renewal(now_us):
+            skip_count = self._context.rng.randrange(ANSWER_ROUNDS)
+            slots[Activity.RENEWAL] = grid.find_slot(SlotKind.WINDOW, first_slot, skip_count)
         if Activity.URGENT_TURN not in slots and self._needs_urgent_turn():
             slots[Activity.URGENT_TURN] = grid.find_slot(SlotKind.TURN, first_slot)
         if now_us >= self._announcer.window_due_us and Activity.ANNOUNCEMENT not in slots:
@@ -317,6 +323,13 @@ class Gossip:
             and self._announcer.claim_turn(self._offers.relay_count, now_us)
         ):
             frame = self._announcer.build_frame(slot, now_us)
+        elif activity is Activity.RENEWAL:
+            frame = self._framer.create_frame(slot)
+            if not (
+                self._needs_window_renewal(now_us)
+                and self._liveness.add_exact_set(frame.body, 0, now_us)
+            ):
+                return
         elif is_advertisement:
             frame = self._build_advertisement(slot, now_us)
         elif is_probe or activity is Activity.CLOCK_TURN:
@@ -472,6 +485,22 @@ class Gossip:
             and self._budget.has_reserve(now_us)
         )
 
+    def _needs_window_renewal(self, now_us: int) -> bool:
+        return (
+            self.grid.are_turns_limited
+            and self.relay is None
+            and self._liveness.is_window_due(now_us)
+        )
+
+    def _add_recent_sweep(self, body: FrameBody, reserved_bits: int) -> None:
+        """A weak link loses most of the rare summaries, but some radio hears this filter."""
+        if (
+            self.grid.are_turns_limited
+            and not self._context.is_repeater
+            and (self._backbone.is_root or self._backbone.has_weak_parent())
+        ):
+            self._repair.add_sweep(body, reserved_bits, is_recent=True)
+
     def _needs_urgent_report(self, now_us: int) -> bool:
         return (
             self.relay is None
@@ -561,6 +590,7 @@ class Gossip:
             body.add_item(Congestion())
         may_repeat = self._budget.has_surplus(now_us) and backbone.get_parent() is not None
         self.uplink.confirmations.fill_turn(body, now_us)
+        self._add_recent_sweep(body, 0)
         relay.fill_turn(body, slot, may_repeat, now_us)
         relay.note_sent_turn(body, slot)
         if Reservation in map(type, body.items):  # This relay must listen in that window.
@@ -586,5 +616,6 @@ class Gossip:
             return None
         if route is not None:
             backbone.note_advertisement(True, now_us)
+        self._add_recent_sweep(frame.body, reserved_bits)
         self._turns.note_sent_turn(slot)
         return frame

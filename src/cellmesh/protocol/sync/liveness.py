@@ -20,7 +20,7 @@ from cellmesh.protocol.sync.expiry_risks import (
 )
 from cellmesh.protocol.sync.renewals import Renewals
 from cellmesh.protocol.wire.frame_codec import FrameBody
-from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
+from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, FrameOrigin, LivenessSet
 
 LIVENESS_SIZE_BITS = 100
 # An older set is shorter, because it has fewer exceptions. One of this age still has a third of the
@@ -144,6 +144,17 @@ class Liveness:
     def is_renewal_due(self, now_us: int) -> bool:
         frame_step = (now_us + self._clock.offset_us) // LIVENESS_STEP_US
         return self.renewals.is_due(self._compute_steps(now_us), frame_step, now_us)
+
+    def is_window_due(self, now_us: int) -> bool:
+        return self.renewals.is_window_due(self._state.presence.heard_us, now_us)
+
+    def note_limited_set(self, origin: FrameOrigin, item: LivenessSet, now_us: int) -> None:
+        """Take any set under a duty cycle limit. A radio vouches with one of a single owner."""
+        if origin.sender in self._grid.initial_colours:
+            self.renewals.note_heard_set(origin.sender, item)
+        is_exact = item.step == origin.time_us // LIVENESS_STEP_US - 1 and not item.span.start
+        if is_exact and origin.sender in item.span:
+            self.renewals.note_exact_set(origin, item, self._compute_steps(now_us), now_us)
 
     def add_exact_set(self, body: FrameBody, reserved_bits: int, now_us: int) -> bool:
         """Add a set with the age of every owner; return whether it fits."""

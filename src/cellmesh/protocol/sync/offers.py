@@ -49,7 +49,8 @@ class Offers:
         if len(lacked_us) > MAX_TRACKED_RECORD_COUNT:
             del lacked_us[next(iter(lacked_us))]
         lap_count = min(self.relay_count - 1, 1 if is_own else MAX_LACK_LAPS)
-        if now_us >= since_us + lap_count * self._grid.lap_us:
+        # Under a duty cycle limit the next filter is minutes away, and a radio has more airtime.
+        if self._grid.are_turns_limited or now_us >= since_us + lap_count * self._grid.lap_us:
             self._add_record(record, None if is_own else 0, now_us)
 
     def note_presence(self, record: Record) -> None:
@@ -78,6 +79,12 @@ class Offers:
             self._renewed_us = now_us
             self.remove_record(record.key)
         return is_offered
+
+    def note_repeated_record(self, record: Record, now_us: int) -> None:
+        """Take another radio's send. Where echoes take minutes, all holders would join in."""
+        if self._grid.are_turns_limited and (offer := self._records.get(record.key)):
+            self.remove_record(record.key)
+            self._add_record(offer[0], SETTLE_ROUNDS * self._grid.round_us, now_us)
 
     def remove_record(self, key: Key) -> None:
         if self._records.pop(key, None):

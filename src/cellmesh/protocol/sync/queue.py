@@ -59,6 +59,7 @@ class GossipQueue:
         self._retry_timeout_us = max(FRESH_ROUNDS * grid.round_us, 4 * grid.turn_interval_us)
         self._items: dict[Key, QueuedItem] = {}  # In the order of their last send, or arrival.
         self._retry_count = 0
+        self._are_turns_limited = grid.are_turns_limited  # Then a window takes a turn's airtime.
         self.peers: set[int] = set()
 
     def __contains__(self, key: Key) -> bool:
@@ -132,7 +133,7 @@ class GossipQueue:
 
     def list_window_items(self, now_us: int) -> list[QueuedItem]:
         """Return the new messages that a peer on a single path has not been heard with."""
-        if self.has_parallel_paths():
+        if self.has_parallel_paths() or self._are_turns_limited:
             return []
         return [
             item

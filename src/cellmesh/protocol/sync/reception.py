@@ -70,6 +70,8 @@ class RecordReceiver:
             is_awaited = not origin.is_turn or self._is_author(origin.sender, record)
             if is_awaited and self._is_covered(record, origin.sender):
                 relay.acknowledgements.add_record(record, demand)
+        if not (is_new or origin.is_turn):
+            self._offers.note_repeated_record(record, now_us)
         if demand and not is_new:
             self._correct_sender(record, demand, now_us)
         if is_new and not origin.is_turn and not self._context.is_repeater:

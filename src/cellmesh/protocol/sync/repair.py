@@ -57,6 +57,7 @@ MIN_FILTER_BITS_PER_RECORD = 4  # A filter then hides 15% of the missing records
 MAX_FILTER_BITS_PER_RECORD = 10  # and then 2%.
 MIN_SPLIT_COUNT = 8  # A range with fewer records gets no smaller, and waits for more room.
 SWEEP_RECORD_COUNT = 24  # In an unprompted filter.
+RECENT_RECORD_COUNT = 8  # In one of only the newest records.
 SWEEP_SLACK_COUNT = 8  # Its upper bound is the shortest among a quarter of so many.
 READERS_PER_ROUND = 100  # The readers of a topic spread their requests over time at this rate.
 MAX_REQUEST_COUNT = 3  # For mail, by a radio, without a new summary.
@@ -275,16 +276,17 @@ class Repair:
             for each in item.select_messages(self._state.store.rings.get(item.sender, {}))
         ]
 
-    def add_sweep(self, body: FrameBody, reserved_bits: int) -> None:
+    def add_sweep(self, body: FrameBody, reserved_bits: int, is_recent: bool = False) -> None:
         """Add a filter of some range of all records, for radios that hold what no relay does."""
         rng, end = self._context.rng, find_settled_bound(ALL_TOPIC, body, self._grid)
         entries = self.index.list_entries(ALL_TOPIC, 0, end)
-        if len(entries) > SWEEP_RECORD_COUNT and rng.random() < 0.5:
+        if not is_recent and len(entries) > SWEEP_RECORD_COUNT and rng.random() < 0.5:
             # The slack of one long range would round most draws to a few bounds.
             older = entries[: rng.randrange(1, len(entries)) + SWEEP_SLACK_COUNT]
             end = split_range(older, 0, end, [SWEEP_SLACK_COUNT])[-1] or end
             entries = self.index.list_entries(ALL_TOPIC, 0, end)
-        start = split_range(entries, 0, end, [SWEEP_RECORD_COUNT])[-1]
+        record_count = RECENT_RECORD_COUNT if is_recent else SWEEP_RECORD_COUNT
+        start = split_range(entries, 0, end, [record_count])[-1]
         entries = [each for each in entries if each.key >= start]
         self._add_filter(body, Filter(ALL_TOPIC, start, end, 0, 0), entries, reserved_bits)
 
