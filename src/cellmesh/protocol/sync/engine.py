@@ -58,6 +58,8 @@ class Activity(Enum):
     RENEWAL = auto()  # A radio's exact liveness set, in a window.
     CLOCK_TURN = auto()  # An empty frame with the clock. It does not make its sender a relay.
 
+    __hash__ = object.__hash__  # That of `Enum` is a Python function.
+
 
 class Gossip:
     def __init__(self, context: NodeContext, state: NodeState) -> None:
