@@ -29,6 +29,7 @@ MAX_INTERFERENCE_DB = 12  # A link that is still good then does not fail for its
 INTERFERENCE_DECAY = 0.98  # In each review. It halves in two leases.
 FULL_POWER_MARGIN_DB = 22  # Half of any further margin is given up,
 MAX_BACKOFF_DB = 12  # up to this.
+RENEWAL_MARGIN_DB = 4  # Fading of 3 dB loses a tenth of the frames, so few retries are needless.
 BOOT_LAPS = 5  # An empty bucket has paid for two short turns and a whole one by then.
 LEASE_LAPS = 12  # Until a recruited radio announces its resignation: one root timeout.
 BACKLOG_LEASE_LAPS = 3  # The same for a radio that relays only for its own backlog.
@@ -134,6 +135,12 @@ class Backbone:
             or (relay.route and relay.route.parent == address)
             or (is_sparse and relay.route and self._compute_link_cost(relay) == HOP_COST)
         }
+
+    def list_renewal_peers(self, now_us: int) -> set[int]:
+        """Under a duty cycle limit, the tree takes longer to form than evidence to expire."""
+        relays = self._neighbours.list_relays(now_us)
+        near = {key for key, each in relays.items() if each.margin_db > RENEWAL_MARGIN_DB}
+        return near | self.list_peers(now_us)
 
     def has_dependent_radio(self, now_us: int) -> bool:
         """Return whether this radio relays for another, which the repeaters do not reach."""

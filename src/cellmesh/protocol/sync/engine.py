@@ -249,6 +249,8 @@ class Gossip:
         self.uplink.review_evidence(now_us)
         self._backbone.choose_route(now_us)
         self._offers.relay_count = len(self._neighbours.list_relays(now_us))
+        if grid.are_turns_limited:
+            self._liveness.renewals.peers = self._backbone.list_renewal_peers(now_us)
         self.uplink.confirmations.relay_count = self._offers.relay_count
         margins_db = self._backbone.list_repeater_margins(now_us)
         self._window.calls.margin_db = max(margins_db, default=0)
@@ -539,9 +541,7 @@ class Gossip:
         return frame if relay.fill_window(frame.body, now_us) else None
 
     def _update_peers(self, relay: Relay, now_us: int) -> None:
-        self._turns.peers = self._liveness.renewals.peers = peers = self._backbone.list_peers(
-            now_us
-        )
+        self._turns.peers = peers = self._backbone.list_peers(now_us)
         relays = self._neighbours.list_relays(now_us)
         relay.set_peers(peers, len(relays), len(relays.keys() - self.grid.repeaters))
         relay.coverage.update_shares(relays if relay.queue.has_parallel_paths() else {})
