@@ -163,8 +163,11 @@ class Backbone:
 
     def is_resigning(self, now_us: int) -> bool:
         is_expired = now_us > self._recruited_us + LEASE_LAPS * self._grid.turn_interval_us
-        is_expired |= self.is_leaf(now_us, LEASE_LAPS)  # A child answers by naming its parent.
         return is_expired and not (self._context.is_repeater or self._is_root)
+
+    def needs_children(self, now_us: int) -> bool:
+        """Return whether this radio stops, or repeats nothing, unless a child names it soon."""
+        return self.is_resigning(now_us) or self.is_leaf(now_us, LEASE_LAPS)
 
     def note_route(self, sender: int, neighbour: Neighbour, route: Route, now_us: int) -> bool:
         """Return whether the route has to be chosen again at once."""

@@ -199,7 +199,9 @@ class FrameDispatcher:
         """Send the own claim in a window if the sender is a relay whose turns are not heard."""
         is_probe_or_claim = not frame.items or TurnUsage in map(type, frame.items)
         if is_probe_or_claim and frame.origin.sender not in self._neighbours.list_relays(now_us):
-            usage = self._turns.build_usage(frame.slot, self._backbone.is_resigning(now_us), now_us)
+            usage = self._turns.build_usage(
+                frame.slot, self._backbone.needs_children(now_us), now_us
+            )
             self._uplink.announce_usage(usage, now_us)
 
     def _receive_rows(

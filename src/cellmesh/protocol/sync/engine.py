@@ -562,7 +562,7 @@ class Gossip:
         turns.note_sent_turn(slot)
         self._budget.draw_turn_jitter()
         self._update_peers(relay, now_us)
-        is_resigning = backbone.is_resigning(now_us)
+        is_resigning = backbone.needs_children(now_us)
         # Beside a backlog, one beacon in a lap is enough: a turn usage covers a whole lap.
         has_room = now_us > self._beacon_due_us or not relay.queue.has_backlog()
         is_beacon = (

@@ -8,11 +8,10 @@ from cellmesh.protocol.access.coverage import Coverage
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
-from cellmesh.protocol.core.presence import GONE_TIMEOUT_US, SHUTDOWN_NOTICE_US
+from cellmesh.protocol.core.presence import SHUTDOWN_NOTICE_US
 from cellmesh.protocol.core.recipients import is_direct, map_recipient_names
 from cellmesh.protocol.core.records import (
     END,
-    FORK,
     MEMBER,
     REVOCATION,
     ROW_KINDS,
@@ -280,13 +279,12 @@ class Relay:
 
     def fill_window(self, body: FrameBody, now_us: int) -> bool:
         """Return whether to send `body`. A window is contended, so that counts as no exposure."""
-        items, added_count = self.queue.list_window_items(now_us), 0
+        items = [] if self.is_leaf else self.queue.list_window_items(now_us)
         for item in items:
             item.has_had_window = True
-            if add_update(body, self._state, item.record):
-                added_count += 1
+            body.add_item(create_update(self._state, item.record))
         # A frame would not shorten a backlog, and would keep this relay from receiving radios.
-        return 0 < len(items) == added_count and not self.grants.is_contended(now_us)
+        return 0 < len(items) == len(body.items) and not self.grants.is_contended(now_us)
 
     def _add_repair(
         self, body: FrameBody, answers: list[QueuedItem], due_bits: int, is_idle: bool, now_us: int
@@ -433,7 +431,7 @@ class Relay:
             update = create_update(self._state, item.record)
             item_reserve_bits = 0 if purpose and not index else reserved_bits
             item_purpose = None if item.is_pushed else purpose
-            if add_update(body, self._state, item.record, item_purpose, item_reserve_bits):
+            if body.add_item(update, item_purpose, item_reserve_bits):
                 item.offset = 0
                 self.queue.note_send(item, 1)
                 if item.heading:
@@ -455,23 +453,3 @@ def create_update(state: NodeState, record: Record) -> Update:
     if held != record:
         return Update(record, DISTANT_PAST_US)
     return Update(record, state.store.get_created_us(record) + state.clock.offset_us)
-
-
-def add_update(
-    body: FrameBody,
-    state: NodeState,
-    record: Record,
-    purpose: Purpose | None = None,
-    reserved_bits: int = 0,
-) -> bool:
-    """Add `record` if it fits; return whether. A message at a fork takes the notice with it.
-
-    A reader that missed the frames with the notice would otherwise deliver it out of order.
-    """
-    if not body.add_item(create_update(state, record), purpose, reserved_bits):
-        return False
-    fork = state.store.cells[FORK][record.owner] if isinstance(record, Message) else None
-    if fork is not None and 0 <= record.stamp - fork.stamp < GONE_TIMEOUT_US // 1000:
-        if (notice := create_update(state, fork)) not in body.items:
-            body.add_item(notice, purpose)
-    return True

@@ -79,7 +79,7 @@ class Renewals:
         self, origin: FrameOrigin, item: LivenessSet, steps: Steps, now_us: int
     ) -> None:
         """`steps` is this node's evidence."""
-        # In a cold start, answers for each newly heard owner would take the first renewal's airtime.
+        # In a cold start, an answer for each new owner would take the first renewal's airtime.
         min_step = item.step - min(now_us, GONE_TIMEOUT_US) // LIVENESS_STEP_US + 1
         known_steps = _list_steps(item).clip(min=min_step)
         if _has_gain(steps, known_steps, item.step + 1, STALE_AGE_STEPS):

@@ -10,7 +10,7 @@ from cellmesh.protocol.core.records import END, SITE, Cell, Key, Message, Receip
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.offers import SETTLE_ROUNDS, Offers
-from cellmesh.protocol.sync.relay import add_update, create_update
+from cellmesh.protocol.sync.relay import create_update
 from cellmesh.protocol.sync.urgency import UrgentCalls
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Fragment, Reservation, Update
@@ -178,7 +178,7 @@ class Window:
     ) -> bool | None:
         """Return True if all of `record` is added, False if a fragment is, and otherwise None."""
         update, is_whole = create_update(self._state, record), True
-        if not add_update(body, self._state, record, purpose):
+        if not body.add_item(update, purpose):
             if not is_first or body.count_bits(update) <= body.free_bits + body.writer.size_bits:
                 return None
             offset = self._offsets.get(record.key, 0)
