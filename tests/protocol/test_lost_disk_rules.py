@@ -3,7 +3,7 @@
 import pytest
 
 from cellmesh.protocol.context import SECOND_US
-from cellmesh.protocol.core.records import LOSS, POSITION, STATUS, create_copy
+from cellmesh.protocol.core.records import LOSS, POSITION, STATUS, TELEMETRY, create_copy
 from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.values import RING_SIZE
 from tests.support.protocol_stack import ProtocolStack
@@ -79,7 +79,7 @@ def test_reader_waits_for_a_message_that_its_sender_sent_after_the_loss(ana, ben
     ana.merge_records(lost)
     ben.merge_records(blocked, ana.get_cell(ana, LOSS))
     assert ben.wait_with_relay(ridge, HOUR_S, [ana]) == []
-    assert ben.deliver_records(missing) == ["a", "b"]
+    assert ben.deliver_records(missing) == ["reset", "a", "b"]
 
 
 def test_reader_does_not_wait_for_a_message_that_recovered_ones_have_evicted(ana, ben, ridge):
@@ -190,7 +190,6 @@ def test_notice_precedes_a_message_that_follows_only_part_of_a_lost_disk(ana, be
     assert ben.deliver_records(lost) == ["lost (order unknown)"]
 
 
-@OPEN_BUG
 def test_restored_status_without_a_clock_or_contact_yields_to_its_successor(ana, ben):
     ana.wall_clock_error_s = None
     write_version(ana.wipe(), STATUS, 0)
@@ -220,7 +219,10 @@ def test_dated_status_of_a_lost_disk_outranks_an_undated_one(provisionings):
 
 
 @pytest.mark.parametrize("kind", [POSITION, STATUS])
-def test_reader_shows_a_version_of_a_lost_disk_only_once_its_owner_names_it(ana, ben, kind):
+@pytest.mark.parametrize("later_index", [0, 1], ids=["equal values", "different values"])
+def test_reader_shows_a_version_of_a_lost_disk_only_once_its_owner_names_it(
+    ana, ben, kind, later_index
+):
     """The later version has the lower stamp, because it was written on an undated clock."""
     earlier = write_version(ana, kind, 0)
     ana.timeline.advance(600)
@@ -228,7 +230,7 @@ def test_reader_shows_a_version_of_a_lost_disk_only_once_its_owner_names_it(ana,
         node.wall_clock_error_s = None
         node.wipe()
     ana.synchronize_clocks(ben)
-    later = write_version(ana, kind, 1)
+    later = write_version(ana, kind, later_index)
     ben.receive_all(ana)
     assert ben.view_owner(ana).cells[kind].copy == create_copy(ben.context.network, later)
     ana.wall_clock_error_s = 0
@@ -239,6 +241,27 @@ def test_reader_shows_a_version_of_a_lost_disk_only_once_its_owner_names_it(ana,
     latest = write_version(ana, kind, 2)
     ben.receive_all(ana)
     assert ben.view_owner(ana).cells[kind].copy == create_copy(ben.context.network, latest)
+
+
+def test_reader_withholds_a_lost_disks_status_that_follows_its_telemetry(ana, ben):
+    """Only a full row has proven the later status, and the earlier telemetry revokes that row."""
+    ana.state.write_cell(TELEMETRY, 1, ana.now_us)
+    earlier_cells = (ana.get_cell(ana, TELEMETRY), ana.write_status("earlier"))
+    ana.timeline.advance(600)
+    for node in (ana, ben):
+        node.wall_clock_error_s = None
+        node.wipe()
+    ana.synchronize_clocks(ben)
+    ana.state.write_cell(TELEMETRY, 2, ana.now_us)
+    ben.merge_records(write_version(ana, STATUS, 1))
+    ben.timeline.advance(30)
+    assert ben.receive_frame(ana, (), [(ana, Form.FULL)])
+    assert ben.view_owner(ana).cells[STATUS].copy.value == "status 1"
+    ana.wall_clock_error_s = 0
+    ben.synchronize_clocks(ana.wipe())
+    ana.timeline.advance(ben.grid.catch_up_us // SECOND_US + 1)
+    ben.merge_records(*earlier_cells)
+    assert STATUS not in ben.view_owner(ana).cells
 
 
 def test_restored_status_yields_to_its_successor_after_a_small_clock_jump(ana, ben):
@@ -255,6 +278,29 @@ def test_restored_status_yields_to_its_successor_after_a_small_clock_jump(ana, b
     ana.boot(snapshot, is_clock_set=False)
     ana.receive_all(ben)
     assert ana.get_cell(ana, STATUS).value == "later"
+
+
+@pytest.mark.parametrize("is_successor", [False, True])
+def test_restored_status_is_ordered_against_a_write_one_second_from_it(ana, ben, is_successor):
+    """The restored boot starts its clock 4 s ahead of the one that stamped the other write."""
+    ben.wall_clock_error_s = -4
+    ben.wipe()
+    if not is_successor:
+        ana.boot({}, is_clock_set=False)
+        ana.synchronize_clocks(ben)
+        ben.merge_records(ana.write_status("other"))
+    ana.timeline.advance(1)
+    ana.boot({}, is_clock_set=False)
+    ana.write_status("on the disk")
+    snapshot = ana.take_snapshot()
+    if is_successor:
+        ana.timeline.advance(1)
+        ana.synchronize_clocks(ben)
+        ana.write_status("other")
+        ben.receive_all(ana)
+    ana.restart(snapshot).receive_all(ben)
+    ben.receive_all(ana)
+    assert ben.get_cell(ana, STATUS).value == ("other" if is_successor else "on the disk")
 
 
 def test_status_without_a_wall_clock_is_dated_by_the_first_heard_clock(ana, ben):

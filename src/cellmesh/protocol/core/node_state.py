@@ -4,10 +4,11 @@ It knows nothing of slots or relays. Whatever records and rows it is given, in w
 clients get right answers, provided that each time it is given is a lower bound.
 
 The transport:
-- passes on what it hears: `merge_record`, `merge_rows`, `note_alive`, `note_clock`, `note_contact`
+- passes on what it hears: `merge_record`, `merge_rows`, `note_alive`, `note_clock`, `note_contact`,
+  `note_fragment`
 - reports what others have: `note_held_elsewhere`, `note_lacked_elsewhere`
 - asks what to send: `take_changes`, `unacknowledged`, `list_missing_messages`, `get_row`,
-  `list_disowned_cells`
+  `list_disowned_cells`, `list_attachments`
 
 It reads `store`, `directory`, `presence` and `clock`, and changes none of them. It exchanges the
 sets of `confirmed`.
@@ -26,6 +27,7 @@ from cellmesh.protocol.core.gaps import GapPolicy, MissingMessages
 from cellmesh.protocol.core.grid import get_cell_size_m, is_within_tolerance, quantize_position
 from cellmesh.protocol.core.inbox import Inbox
 from cellmesh.protocol.core.outbox import Outbox
+from cellmesh.protocol.core.overwrites import list_overwrite_receipts
 from cellmesh.protocol.core.owner import Owner
 from cellmesh.protocol.core.presence import Presence, view_cell
 from cellmesh.protocol.core.records import (
@@ -36,6 +38,7 @@ from cellmesh.protocol.core.records import (
     LOSS,
     MEMBER,
     POSITION,
+    SECOND_MS,
     SIGNED_KINDS,
     SITE,
     SITE_UNIT_M,
@@ -77,7 +80,7 @@ class NodeState:
         self.clock = clock = MeshClock(context)
         self.store = store = RecordStore(context)
         self.directory = directory = Directory(context)
-        self._owner = Owner(context, clock, store)
+        self._owner = Owner(context, clock, store, self._publish_record)
         for cell in iterate_column(store.cells[MEMBER]):
             directory.add_member(cell)
         self.roster = Roster(context, clock, store, directory, catch_up_us)
@@ -252,8 +255,6 @@ class NodeState:
             self._owner.note_clock(was_set)
             self._outbox.note_clock(now_us)
             self._update_unacknowledged()
-        if not was_set and mesh_us is not None and clock.boot_wall_us is None:
-            self._owner.note_contact()  # No later boot could date its writes better.
         return jump_us
 
     def note_contact(self, sender: int, boot_id: int, sent_us: int, now_us: int) -> None:
@@ -261,6 +262,10 @@ class NodeState:
         if self._contact_us == DISTANT_PAST_US:
             self._owner.note_contact()
             self.presence.first_contact_us = now_us
+            for receipt in list(self._pending_receipts.values()):
+                if receipt.owner == self._context.address:  # Older ones would outrank a low stamp.
+                    stamp = self.clock.compute_stamp(now_us, SECOND_MS)
+                    self._publish_record(receipt._replace(stamp=stamp))
         self._contact_us = now_us
         if self._boot_ids.get(sender) != boot_id:
             self._boot_ids[sender], self.presence.returned_us[sender] = boot_id, now_us
@@ -275,7 +280,7 @@ class NodeState:
         for row in rows:
             if row.address == own_address:
                 for cell in filter(None, (row.position, row.telemetry)):
-                    self._owner.merge_cell(cell, now_us)
+                    self._owner.merge_cell(cell, now_us, has_attachments=False)
                 if self.is_ended:
                     self._update_unacknowledged()
         return self.presence.merge_rows(rows, now_us)
@@ -299,6 +304,10 @@ class NodeState:
             if is_new:
                 self.confirmed.note_message(record)
         return is_new
+
+    def note_fragment(self, created_us: int, now_us: int) -> None:
+        """Take a part of a record that is still incomplete."""
+        self._gaps.note_fragment(created_us, now_us)
 
     def note_held_elsewhere(self, record: Record) -> None:
         """Take proof that a relay holds `record`. It has synced any but a receipt."""
@@ -333,6 +342,18 @@ class NodeState:
     def list_disowned_cells(self) -> list[Cell]:
         """Return the held cells that, by the last merged rows, their owners have lost."""
         return self.presence.disowned_cells
+
+    def list_attachments(self, record: Record) -> tuple[Record, ...]:
+        """Return what a node must get together with `record`, and merge before it.
+
+        A reader's first message of a boot may overtake those of a lost disk without a sign of it.
+        """
+        if isinstance(record, Cell):
+            return list_overwrite_receipts(self.store, record.owner, record.kind)
+        if isinstance(record, Receipt) or record.session_id in dict(record.links):
+            return ()
+        notice = self.store.cells[FORK][record.owner] or self.store.cells[LOSS][record.owner]
+        return (notice,) if notice is not None and min(notice.stamp, record.stamp) >= 0 else ()
 
     def list_missing_messages(self, sender: int, needs_all: bool) -> list[MissingMessages]:
         """Return what the messages for this node wait for; with `needs_all`, any message."""

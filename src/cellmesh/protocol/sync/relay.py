@@ -381,6 +381,8 @@ class Relay:
                 ]
                 for cell in (*recent, end):
                     self.queue.push_record(cell, CELL_EXPOSURE, now_us, now_us)
+            elif end.owner == self._context.address:  # A reader may hear only one of its turns.
+                self.queue.push_record(end, CELL_EXPOSURE, now_us, now_us)
 
     def _list_message_sizes(self, body: FrameBody, items: list[QueuedItem]) -> list[int]:
         """Return the bits of each message among `items`, or of enough of them to fill `body`."""
@@ -449,7 +451,7 @@ class Relay:
 
 def create_update(state: NodeState, record: Record) -> Update:
     """A header needs no age, and an age is known only of the held version."""
-    held = state.store.get_record(record.key)
+    held, attachments = state.store.get_record(record.key), state.list_attachments(record)
     if held != record:
-        return Update(record, DISTANT_PAST_US)
-    return Update(record, state.store.get_created_us(record) + state.clock.offset_us)
+        return Update(record, DISTANT_PAST_US, attachments)
+    return Update(record, state.store.get_created_us(record) + state.clock.offset_us, attachments)
