@@ -20,6 +20,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from cellmesh.protocol.access.slots import SPREAD_ROUNDS, SlotGrid
+from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
 from cellmesh.protocol.context import NEVER_US, NodeContext
 from cellmesh.protocol.core.gaps import IDENTITY_NUMBERS, MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
@@ -400,7 +401,7 @@ class Repair:
             if compute_digest(index.list_entries(topic, *each[:2])) == each.digest
             and not self._is_premature(topic, now_us)
         ]
-        repeats = []
+        repeats, needs_window = [], False
         while differences:
             # One filter of adjacent ranges is shorter than two.
             for count in range(len(differences), 0, -1):
@@ -420,12 +421,16 @@ class Repair:
                     self.summarizer.request_split(topic, start, end)
                 elif not body.add_item(item, None, reserved_bits):
                     break
+                # Among few relays windows are mostly idle, and one holds a filter of 70 records.
+                needs_window = topic >= 0 and self._offers.relay_count < MAX_SPARSE_COUNT
             for each in differences[:count] if topic >= 0 and not self.is_relay else ():
                 if each.request_count + 1 < MAX_REQUEST_COUNT:
                     repeats.append(each._replace(request_count=each.request_count + 1))
             del differences[:count]
             self._awaited_topics.add(topic)
-        if repeats and not differences:
+        if needs_window:
+            self.unanswered_count += 1
+        elif repeats and not differences:
             self._topics_due_us[topic] = now_us + self._grid.spread_us
         differences[:] = sorted(differences + repeats, reverse=True)
         if not differences:

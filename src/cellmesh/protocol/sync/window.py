@@ -107,6 +107,7 @@ class Window:
             self.backoff.reset_probability()
             share = CONTROL_PROBABILITY
         is_fresh &= not self.backoff.attempt_count and now_us > self._echoed_us + self._settle_us
+        is_fresh &= bool(self._state.unacknowledged)  # An offer always defers to a grant.
         probability = share * self.backoff.get_probability(slot, is_fresh)
         return self._context.rng.random() < max(probability, self.calls.get_probability())
 
