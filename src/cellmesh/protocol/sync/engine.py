@@ -22,11 +22,13 @@ from cellmesh.protocol.sync.peers import PeerRepair
 from cellmesh.protocol.sync.queue import FRONT_EXPOSURE
 from cellmesh.protocol.sync.reception import RecordReceiver
 from cellmesh.protocol.sync.relay import Relay
+from cellmesh.protocol.sync.renewals import ANSWER_ROUNDS
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.uplink import Uplink
 from cellmesh.protocol.sync.urgency import URGENT_SLOT_COUNT
 from cellmesh.protocol.sync.window import BACKLOG_RECORD_COUNT, Window
 from cellmesh.protocol.wire.envelope import HIGH_SLOT_SIZE_BYTES
+from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     Congestion,
     PeerMarker,
@@ -53,6 +55,7 @@ class Activity(Enum):
     ADVERTISEMENT = auto()
     ANNOUNCEMENT = auto()  # Of the network key, in a window.
     PEER_FRAME = auto()
+    RENEWAL = auto()  # A radio's exact liveness set, in a window.
     CLOCK_TURN = auto()  # An empty frame with the clock. It does not make its sender a relay.
 
     __hash__ = object.__hash__  # That of `Enum` is a Python function.
@@ -145,6 +148,9 @@ class Gossip:
             slots[Activity.URGENT_REPORT] = (
                 grid.find_slot(SlotKind.WINDOW, first_slot + URGENT_SLOT_COUNT) - URGENT_SLOT_COUNT
             )
+        if Activity.RENEWAL not in slots and self._needs_window_renewal(now_us):
+            skip_count = self._context.rng.randrange(ANSWER_ROUNDS)
+            slots[Activity.RENEWAL] = grid.find_slot(SlotKind.WINDOW, first_slot, skip_count)
         if Activity.URGENT_TURN not in slots and self._needs_urgent_turn():
             slots[Activity.URGENT_TURN] = grid.find_slot(SlotKind.TURN, first_slot)
         if now_us >= self._announcer.window_due_us and Activity.ANNOUNCEMENT not in slots:
@@ -243,6 +249,8 @@ class Gossip:
         self.uplink.review_evidence(now_us)
         self._backbone.choose_route(now_us)
         self._offers.relay_count = len(self._neighbours.list_relays(now_us))
+        if grid.are_turns_limited:
+            self._liveness.renewals.peers = self._backbone.list_renewal_peers(now_us)
         self.uplink.confirmations.relay_count = self._offers.relay_count
         margins_db = self._backbone.list_repeater_margins(now_us)
         self._window.calls.margin_db = self.uplink.reporter.best_margin_db = max(margins_db, default=0)
@@ -253,7 +261,8 @@ class Gossip:
         # A radio that was cut off relays until it has a route, but needs no other node's mail.
         backbone = self._backbone
         is_leaf = is_dense and not (context.is_repeater or backbone.has_dependent_radio(now_us))
-        self._repair.set_role(backbone.is_relay and not is_leaf, now_us)
+        is_quiet = not is_dense and backbone.is_leaf(now_us)
+        self._repair.set_role(backbone.is_relay and not (is_leaf or is_quiet), now_us)
         if not self._backbone.is_relay:
             self.relay, self._window.are_turns_lost = None, False
         elif self.relay is None:
@@ -267,6 +276,8 @@ class Gossip:
             for record in self._offers.list_records():
                 relay.offer_record(record, 1, now_us)
             self._offers.clear_records()
+        if self.relay is not None:
+            self.relay.is_leaf = is_quiet
         self._records.relay = self._dispatcher.relay = self.relay
 
     def _draw_lease(self, now_us: int) -> bool:
@@ -310,10 +321,19 @@ class Gossip:
         elif activity is Activity.ANNOUNCEMENT:
             if now_us >= self._announcer.window_due_us:
                 frame = self._announcer.build_frame(slot, now_us)
-        elif activity is Activity.TURN and self._announcer.claim_turn(
-            self._offers.relay_count, now_us
+        elif (
+            activity is Activity.TURN
+            and not (self.relay and self.relay.is_leaf)
+            and self._announcer.claim_turn(self._offers.relay_count, now_us)
         ):
             frame = self._announcer.build_frame(slot, now_us)
+        elif activity is Activity.RENEWAL:
+            frame = self._framer.create_frame(slot)
+            if not (
+                self._needs_window_renewal(now_us)
+                and self._liveness.add_exact_set(frame.body, 0, now_us)
+            ):
+                return
         elif is_advertisement:
             frame = self._build_advertisement(slot, now_us)
         elif is_probe or activity is Activity.CLOCK_TURN:
@@ -469,6 +489,22 @@ class Gossip:
             and self._budget.has_reserve(now_us)
         )
 
+    def _needs_window_renewal(self, now_us: int) -> bool:
+        return (
+            self.grid.are_turns_limited
+            and self.relay is None
+            and self._liveness.is_window_due(now_us)
+        )
+
+    def _add_recent_sweep(self, body: FrameBody, reserved_bits: int) -> None:
+        """A weak link loses most of the rare summaries, but some radio hears this filter."""
+        if (
+            self.grid.are_turns_limited
+            and not self._context.is_repeater
+            and (self._backbone.is_root or self._backbone.has_weak_parent())
+        ):
+            self._repair.add_sweep(body, reserved_bits, is_recent=True)
+
     def _needs_urgent_report(self, now_us: int) -> bool:
         return (
             self.relay is None
@@ -505,9 +541,7 @@ class Gossip:
         return frame if relay.fill_window(frame.body, now_us) else None
 
     def _update_peers(self, relay: Relay, now_us: int) -> None:
-        self._turns.peers = self._liveness.renewals.peers = peers = self._backbone.list_peers(
-            now_us
-        )
+        self._turns.peers = peers = self._backbone.list_peers(now_us)
         relays = self._neighbours.list_relays(now_us)
         relay.set_peers(peers, len(relays), len(relays.keys() - self.grid.repeaters))
         relay.coverage.update_shares(relays if relay.queue.has_parallel_paths() else {})
@@ -528,7 +562,7 @@ class Gossip:
         turns.note_sent_turn(slot)
         self._budget.draw_turn_jitter()
         self._update_peers(relay, now_us)
-        is_resigning = backbone.is_resigning(now_us)
+        is_resigning = backbone.needs_children(now_us)
         # Beside a backlog, one beacon in a lap is enough: a turn usage covers a whole lap.
         has_room = now_us > self._beacon_due_us or not relay.queue.has_backlog()
         is_beacon = (
@@ -558,6 +592,7 @@ class Gossip:
             body.add_item(Congestion())
         may_repeat = self._budget.has_surplus(now_us) and backbone.get_parent() is not None
         self.uplink.confirmations.fill_turn(body, now_us)
+        self._add_recent_sweep(body, 0)
         relay.fill_turn(body, slot, may_repeat, now_us)
         relay.note_sent_turn(body, slot)
         if Reservation in map(type, body.items):  # This relay must listen in that window.
@@ -583,5 +618,6 @@ class Gossip:
             return None
         if route is not None:
             backbone.note_advertisement(True, now_us)
+        self._add_recent_sweep(frame.body, reserved_bits)
         self._turns.note_sent_turn(slot)
         return frame

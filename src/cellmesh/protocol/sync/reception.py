@@ -60,17 +60,21 @@ class RecordReceiver:
                 state.merge_record(attachment, DISTANT_PAST_US, now_us)
             record = whole
         held = state.store.get_record(record.key)
-        if origin.is_turn and (held is None or held.order <= record.order):
+        if is_echo := origin.is_turn and (held is None or held.order <= record.order):
             self._note_echo(record, reception, now_us)
         is_new = state.merge_record(record, created_us, now_us)
         self.spread_changes(now_us)
         if relay is not None:
             relay.queue.note_heard_record(record, exposure, origin.sender)
+            if relay.is_leaf and is_echo and not reception.is_local:
+                relay.queue.remove_item(record.key)
             relay.acknowledgements.add_exposure(record, exposure * is_whole)
             # A relay repeats only its own records until they are acknowledged.
             is_awaited = not origin.is_turn or self._is_author(origin.sender, record)
             if is_awaited and self._is_covered(record, origin.sender):
                 relay.acknowledgements.add_record(record, demand)
+        if not (is_new or origin.is_turn):
+            self._offers.note_repeated_record(record, now_us)
         if demand and not is_new:
             self._correct_sender(record, demand, now_us)
         if is_new and not origin.is_turn and not self._context.is_repeater:
@@ -155,6 +159,8 @@ class RecordReceiver:
         )
 
     def _note_echo(self, record: Record, reception: Reception, now_us: int) -> None:
-        if not self._needs_repeater(record, reception, now_us):
+        # A radio that relays its own record may reach no other relay.
+        is_own_send = reception.is_local and record.owner == reception.origin.sender
+        if not (is_own_send or self._needs_repeater(record, reception, now_us)):
             self._uplink.note_echo(record, now_us)
         self._state.note_held_elsewhere(record)

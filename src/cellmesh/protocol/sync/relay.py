@@ -112,6 +112,7 @@ class Relay:
         self._relay_count = 0  # The others that this one hears.
         self._unsent_message_count = 0  # Those that the last turn left.
         self.queue = GossipQueue(context.address, grid)
+        self.is_leaf = False  # Then the repeaters reach all its readers, and it does no repair.
         self.acknowledgements = PendingAcknowledgements(state.store)
         self.grants = WindowGrants(grid)
         self.coverage = Coverage(context, grid, state.store)
@@ -281,7 +282,7 @@ class Relay:
 
     def fill_window(self, body: FrameBody, now_us: int) -> bool:
         """Return whether to send `body`. A window is contended, so that counts as no exposure."""
-        items = self.queue.list_window_items(now_us)
+        items = [] if self.is_leaf else self.queue.list_window_items(now_us)
         for item in items:
             item.has_had_window = True
             body.add_item(create_update(self._state, item.record))
@@ -294,7 +295,7 @@ class Relay:
         """`due_bits` is the size of what waits behind. It keeps the room beyond repair's share."""
         repair, rng = self._repair, self._context.rng
         # Known differences mostly go first: finding more of them does not shorten a backlog.
-        are_answers_first = rng.random() > REPAIR_FIRST_SHARE
+        are_answers_first = self.is_leaf or rng.random() > REPAIR_FIRST_SHARE
         mail = [item for item in answers if not isinstance(item.record, Cell)]
         cells = [item for item in answers if isinstance(item.record, Cell)]
         classes = [(mail, MAIL_ANSWER_SHARE), (cells, CELL_ANSWER_SHARE)]
@@ -306,7 +307,7 @@ class Relay:
             body, int(body.free_bits * (1 - REQUEST_SHARE)) if due_bits else 0, now_us
         )
         repair.summarizer.add_splits(body, int(body.free_bits * (1 - REQUEST_SHARE)))
-        if are_answers_first and any(item.demand > 0 for item in mail[1:]):
+        if are_answers_first and (self.is_leaf or any(item.demand > 0 for item in mail[1:])):
             return
         summary_count, min_score = (IDLE_SUMMARY_COUNT, 0.25) if is_idle else (1, 1.0)
         if self.queue.has_parallel_paths() and not is_idle:
