@@ -28,6 +28,7 @@ from cellmesh.live.store_identity import StoreIdentity
 from cellmesh.node.clock import NodeClock
 from cellmesh.node.host import HostDriver, NodeHost
 from cellmesh.node.protocols import DEFAULT_PROTOCOL, get_node_factory
+from cellmesh.protocol.sharing import clear_shared_results
 from cellmesh.simulation.forking import disable_wakeup_preemption
 from cellmesh.storage.store import StoreError
 
@@ -58,6 +59,7 @@ async def run_node(
         match message:
             case FrameReceived():
                 driver.receive_frame(message)
+                clear_shared_results()
             case CarrierSensed():
                 driver.complete_carrier_sense(message)
             case WorkloadWrite() if not driver.is_stale(message.time_us):

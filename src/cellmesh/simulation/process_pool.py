@@ -17,6 +17,7 @@ import msgspec
 
 from cellmesh.analysis.history.recorder import ChunkSink, NodeRecorder, create_part_sink
 from cellmesh.protocol.provisioning import Provisioning
+from cellmesh.protocol.sharing import clear_shared_results
 from cellmesh.simulation.batched_store import BatchedStore
 from cellmesh.simulation.forking import (
     count_usable_cores,
@@ -91,6 +92,7 @@ def _serve_grants(
             else:
                 fields = (node, report.wake_us, report.reaction_delay_us)
                 os.write(report_descriptor, SHORT_REPORT_STRUCT.pack(*fields))
+            clear_shared_results()
     recorder.flush()
     store.close()
 

@@ -55,8 +55,7 @@ def list_recipients(network: Network, recipient: int) -> tuple[int, ...]:
     """Return the address that `recipient` names, or the roster members of its channel."""
     if recipient < FIRST_CHANNEL_CODE:
         return (recipient,)
-    return tuple(
-        address
-        for address, member in network.roster.items()
-        if recipient in map_recipient_names(network, member)
-    )
+    channels, index = list_roster_channels(network), recipient - FIRST_CHANNEL_CODE
+    if index >= len(channels):
+        return ()
+    return tuple(dict.fromkeys(_group_roster_by_channel(network)[channels[index]]))

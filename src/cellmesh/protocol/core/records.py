@@ -13,6 +13,7 @@ import msgspec
 
 from cellmesh.protocol.core.grid import get_coordinates
 from cellmesh.protocol.provisioning import Network
+from cellmesh.protocol.sharing import share_results
 from cellmesh.protocol.values import (
     PLACE_KINDS,
     RING_SIZE,
@@ -198,7 +199,7 @@ def is_newer_cell(cell: Cell, held: Cell | None) -> bool:
     return cell != held and cell.order > held.order
 
 
-@lru_cache(maxsize=256)  # Nodes that share an interpreter show the same versions.
+@share_results(1024)
 def create_copy(network: Network, cell: Cell) -> CellCopy:
     """Return the client's form of `cell`, in which (epoch, sequence) has the same order."""
     owner, kind, stamp, value = cell

@@ -4,11 +4,11 @@ A frame's nonce is its sender's address, the random id of its boot, and its slot
 has all of it but the slot's high bits, so any node that has the mesh clock can open any frame.
 """
 
-from functools import lru_cache
 from typing import NamedTuple
 
 from cellmesh.protocol.core.records import SESSION_ID_BITS
 from cellmesh.protocol.provisioning import ADDRESS_BITS
+from cellmesh.protocol.sharing import share_results
 from cellmesh.protocol.wire.crypto import TAG_SIZE_BYTES, decrypt_with_nonce, encrypt_with_nonce
 
 WIRE_VERSION = 13
@@ -51,7 +51,7 @@ def seal_frame(key: bytes, header: Header, body: bytes) -> bytes:
     return prefix + encrypt_with_nonce(key, nonce, body, ASSOCIATED_DATA)
 
 
-@lru_cache(maxsize=64)  # Nodes that share an interpreter receive the same frames.
+@share_results(64)
 def open_frame(key: bytes, payload: bytes, min_slot: int) -> tuple[Header, bytes] | None:
     """Return an authentic frame. A short header names the first matching slot from `min_slot`."""
     nonce = payload[:SHORT_HEADER_SIZE_BYTES]

@@ -9,6 +9,7 @@ from cellmesh.protocol.core.records import Cell, Message, Receipt, Record
 from cellmesh.protocol.core.rows import TICK_US
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT, Network
+from cellmesh.protocol.sharing import share_results
 from cellmesh.protocol.wire.bits import MAX_UNSIGNED, BitReader, BitWriter, MalformedFrameError
 from cellmesh.protocol.wire.confirmation_codec import read_confirmations, write_confirmations
 from cellmesh.protocol.wire.frames import (
@@ -182,7 +183,7 @@ def _read_turn_usage(reader: BitReader, origin: FrameOrigin) -> TurnUsage:
     return TurnUsage(claims, checks, reader.read_flag())
 
 
-@lru_cache(maxsize=64)  # Nodes that share an interpreter receive the same frames.
+@share_results(64)
 def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[Item, ...]:
     """Raises MalformedFrameError."""
     reader = BitReader(body)
