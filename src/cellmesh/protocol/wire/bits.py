@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from functools import lru_cache
 
+from cellmesh.protocol.effects import Purpose
+
 MAX_GOLOMB_PREFIX_BITS = 52  # For the stamp of a converted cell.
 MAX_UNSIGNED = (1 << 31) - 1  # Of a field with no other limit.
 CODE_CACHE_SIZE = 256
@@ -28,11 +30,12 @@ def unfold_signed(folded: int) -> int:
 
 
 class BitWriter:
-    __slots__ = ("size_bits", "value")
+    __slots__ = ("purpose_sizes_bits", "size_bits", "value")
 
     def __init__(self) -> None:
         self.value = 0
         self.size_bits = 0
+        self.purpose_sizes_bits: dict[Purpose, int] = {}
 
     def write_bits(self, value: int, width: int) -> None:
         assert 0 <= value < 1 << width, f"value={value} exceeds width={width}"
@@ -61,6 +64,14 @@ class BitWriter:
     def write_sized_bytes(self, data: bytes) -> None:
         self.write_unsigned(len(data), 4)
         self.write_bytes(data)
+
+    def append_writer(self, other: "BitWriter") -> None:
+        self.write_bits(other.value, other.size_bits)
+        for purpose, size_bits in other.purpose_sizes_bits.items():
+            self.attribute_bits(purpose, size_bits)
+
+    def attribute_bits(self, purpose: Purpose, size_bits: int) -> None:
+        self.purpose_sizes_bits[purpose] = self.purpose_sizes_bits.get(purpose, 0) + size_bits
 
     def to_bytes(self) -> bytes:
         return (self.value << -self.size_bits % 8).to_bytes(count_bytes(self.size_bits))
