@@ -7,7 +7,7 @@ from typing import get_args
 from audit.checks import Finding
 from audit.checks.cells import AGE_TOLERANCE_S
 from audit.checks.index import RecordIndex, is_present, list_cells
-from audit.record import Source
+from audit.record import Read, Source
 from cellmesh.client.model import NodeView
 
 GONE_TIMEOUT_S = 900
@@ -121,6 +121,7 @@ def check_last_writes(index: RecordIndex) -> Iterator[Finding]:
     """A subscriber sees a cleanly stopped owner's last status before it sees the owner gone.
 
     Otherwise the gone report says that a write is missing, and that status still arrives.
+    A reader that is partitioned from the owner since before that write can only time it out.
     """
     for reader in index.node_names:
         shown_statuses: set[str] = set()
@@ -133,18 +134,24 @@ def check_last_writes(index: RecordIndex) -> Iterator[Finding]:
                     continue
                 for first, last in index.list_outages(view.name, ["stop"], ["start"]):
                     end_s = min(first.end_s + SHUTDOWN_NOTICE_S, last.start_s if last else math.inf)
-                    statuses = [
-                        write.value
+                    writes = [
+                        write
                         for write in index.writes[view.name, "status"]
                         if write.result and read.start_s < write.start_s < first.start_s
                     ]
-                    if first.start_s < read.end_s < end_s and set(statuses[-1:]) - shown_statuses:
-                        key = view.name, statuses[-1]
-                        if view.is_last_write_missing:
-                            announced.setdefault(key, read.end_s)
-                        elif not (key in announced and _holds_status(index, view, key[1])):
-                            detail = f"{view.name} is gone without {statuses[-1]!r}"
-                            yield Finding("last_write_not_shown", read.end_s, reader, detail)
+                    if not (writes and first.start_s < read.end_s < end_s):
+                        continue
+                    if (status := writes[-1].value) in shown_statuses:
+                        continue
+                    key = view.name, status
+                    if view.is_last_write_missing:
+                        announced.setdefault(key, read.end_s)
+                    elif not (
+                        (key in announced and _holds_status(index, view, status))
+                        or _is_timeout_in_partition(index, read, view, writes[-1].start_s)
+                    ):
+                        detail = f"{view.name} is gone without {status!r}"
+                        yield Finding("last_write_not_shown", read.end_s, reader, detail)
         for (owner, status), time_s in announced.items():
             has_arrived = any(
                 _holds_status(index, view, status)
@@ -155,6 +162,18 @@ def check_last_writes(index: RecordIndex) -> Iterator[Finding]:
             )
             kind = "last_write_announced_missing" if has_arrived else "last_write_never_arrived"
             yield Finding(kind, time_s, reader, f"{owner}: {status!r}")
+
+
+def _is_timeout_in_partition(
+    index: RecordIndex, read: Read, view: NodeView, since_s: float
+) -> bool:
+    """Return whether `view` reports a timeout at a reader partitioned from it since `since_s`."""
+    return (view.last_heard_s or 0) >= GONE_TIMEOUT_S and any(
+        view.name not in first.nodes
+        and first.end_s < since_s
+        and (last is None or read.end_s < last.start_s)
+        for first, last in index.list_outages(read.node, ["partition"], ["heal"])
+    )
 
 
 def _holds_status(index: RecordIndex, view: NodeView, status: str) -> bool:

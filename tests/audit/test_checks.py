@@ -533,6 +533,27 @@ def test_last_status_precedes_the_shutdown_notice(builder, status, expected):
     assert builder.get_kinds() == expected
 
 
+@pytest.mark.parametrize(
+    ("names", "partition_s", "heal_s", "last_heard_s", "is_reported"),
+    [
+        (["reader"], 405, 715, 900, False),
+        (["reader"], 405, 715, 899, True),
+        (["reader"], 415, 715, 900, True),
+        (["reader"], 405, 708, 900, True),
+        (["reader", "owner"], 405, 715, 900, True),
+    ],
+)
+def test_only_a_timeout_across_a_partition_may_lack_the_last_status(
+    builder, names, partition_s, heal_s, last_heard_s, is_reported
+):
+    builder.add_fault("partition", partition_s, *names)
+    builder.add_fault("stop", 700, "owner")
+    builder.stream_view(710, None, state="gone", last_heard_s=last_heard_s)
+    builder.add_fault("heal", heal_s, *names)
+    kinds = [finding.kind for finding in check_last_writes(RecordIndex(builder.events))]
+    assert kinds == ["last_write_not_shown"] * is_reported
+
+
 def test_readers_restart_does_not_excuse_reordering(builder):
     first = builder.send_message(690)
     builder.deliver_message(711, builder.send_message(710))
