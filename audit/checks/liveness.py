@@ -82,21 +82,38 @@ def check_gone_reports(index: RecordIndex) -> Iterator[Finding]:
 
 
 def check_restored_gone_states(index: RecordIndex) -> Iterator[Finding]:
-    """A reader that restarts with its disk still knows that a stopped owner is gone."""
+    """A reader that restarts with its disk still knows that a stopped owner is gone.
+
+    Evidence from a later boot of the owner withdraws the report, also after that boot has ended.
+    """
     for reader in index.node_names:
         gone_times_s: dict[str, float] = {}
+        heard_times_s: dict[str, float] = {}  # The evidence of each gone report that has any.
         for read in index.reads.get((reader, "poll"), ()):
             for view in read.views:
                 gone_s = gone_times_s.pop(view.name, None)
+                heard_s = heard_times_s.pop(view.name, math.inf)
                 if view.state == "gone":
                     gone_times_s[view.name] = read.start_s
+                    if view.last_heard_s is not None:
+                        heard_times_s[view.name] = read.end_s - view.last_heard_s
                 elif (
                     gone_s is not None
                     and view.state == "catching_up"
                     and not index.has_lost_disk(reader, gone_s, read.end_s)
                     and _is_stopped(index, view.name, gone_s, read.end_s)
+                    and not _has_evidence_of_later_boot(index, read, view, heard_s)
                 ):
                     yield Finding("gone_forgotten", read.start_s, reader, view.name)
+
+
+def _has_evidence_of_later_boot(
+    index: RecordIndex, read: Read, view: NodeView, since_s: float
+) -> bool:
+    return view.last_heard_s is not None and any(
+        fault.action == "start" and since_s < fault.start_s <= read.end_s - view.last_heard_s
+        for fault in index.faults[view.name]
+    )
 
 
 def check_ended_sessions(index: RecordIndex) -> Iterator[Finding]:

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from audit import record
 from audit.checks.index import RecordIndex
-from audit.checks.liveness import check_last_writes
+from audit.checks.liveness import check_last_writes, check_restored_gone_states
 from audit.report import check_record, report_record
 from cellmesh.client.model import (
     Cell,
@@ -157,6 +157,22 @@ def test_reader_that_is_catching_up_must_report_a_stopped_owner(
     builder.poll_node(poll_s, None, state="catching_up")
     builder.add_fault("start", 2000, "owner")
     assert builder.get_kinds() == expected
+
+
+@pytest.mark.parametrize(
+    ("gone_heard_s", "heard_s", "is_reported"),
+    [(700, 760, False), (700, 740, True), (755, 760, True)],
+)
+def test_only_evidence_of_a_later_boot_withdraws_a_stopped_owners_gone_report(
+    builder, gone_heard_s, heard_s, is_reported
+):
+    builder.add_fault("stop", 700, "owner")
+    builder.add_fault("start", 750, "owner")
+    builder.add_fault("kill", 780, "owner")
+    builder.poll_node(790, None, state="gone", last_heard_s=790 - gone_heard_s)
+    builder.poll_node(800, None, state="catching_up", last_heard_s=800 - heard_s)
+    findings = check_restored_gone_states(RecordIndex(builder.events))
+    assert [finding.kind for finding in findings] == ["gone_forgotten"] * is_reported
 
 
 @pytest.mark.parametrize(
