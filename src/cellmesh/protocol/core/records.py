@@ -13,6 +13,7 @@ import msgspec
 
 from cellmesh.protocol.core.grid import get_coordinates
 from cellmesh.protocol.provisioning import Network
+from cellmesh.protocol.sharing import share_results
 from cellmesh.protocol.values import (
     PLACE_KINDS,
     RING_SIZE,
@@ -107,7 +108,10 @@ class Message(NamedTuple):
 
 
 class Receipt(NamedTuple):
-    """The inbox of `recipient` has each direct message to it among these numbers of a session."""
+    """The inbox of `recipient` has each direct message to it among these numbers of a session.
+
+    One whose recipient is its owner concerns a cell instead: see `overwrites.py`.
+    """
 
     owner: int  # The messages' sender.
     session_id: int
@@ -125,7 +129,8 @@ class Receipt(NamedTuple):
 
     @property
     def key(self) -> Key:
-        return *self[:3], 0
+        """The last field names the owner's ring of receipts: that of its messages, or of a cell."""
+        return *self[:3], self.number if self.recipient == self.owner else 0
 
     @property
     def order(self) -> tuple[int, ...]:
@@ -198,7 +203,7 @@ def is_newer_cell(cell: Cell, held: Cell | None) -> bool:
     return cell != held and cell.order > held.order
 
 
-@lru_cache(maxsize=256)  # Nodes that share an interpreter show the same versions.
+@share_results(1024)
 def create_copy(network: Network, cell: Cell) -> CellCopy:
     """Return the client's form of `cell`, in which (epoch, sequence) has the same order."""
     owner, kind, stamp, value = cell

@@ -173,12 +173,13 @@ class FrameDispatcher:
             if self.relay is not None:
                 self.relay.rows.note_rows(rows, (), 0, now_us)
         self._liveness.merge_set(item, now_us)
-        if self._grid.are_turns_limited and frame.origin.sender in self._grid.initial_colours:
-            self._liveness.renewals.note_heard_set(frame.origin.sender, item)
+        if self._grid.are_turns_limited:
+            self._liveness.note_limited_set(frame.origin, item, now_us)
         if frame.origin.is_turn:
             if not (is_local := self._is_local_turn(frame.origin.sender)):
                 uplink.voucher.note_set(item)
-            uplink.reporter.note_set(item, is_local)
+            margin_db = self._neighbours[frame.origin.sender].margin_db
+            uplink.reporter.note_set(item, is_local, margin_db, frame.origin.time_us)
 
     def _receive_reservation(self, address: int, frame: Frame, now_us: int) -> None:
         if frame.origin.is_turn:
@@ -216,7 +217,9 @@ class FrameDispatcher:
         """Send the own claim in a window if the sender is a relay whose turns are not heard."""
         is_probe_or_claim = not frame.items or TurnUsage in map(type, frame.items)
         if is_probe_or_claim and frame.origin.sender not in self._neighbours.list_relays(now_us):
-            usage = self._turns.build_usage(frame.slot, self._backbone.is_resigning(now_us), now_us)
+            usage = self._turns.build_usage(
+                frame.slot, self._backbone.needs_children(now_us), now_us
+            )
             self._uplink.announce_usage(usage, now_us)
 
     def _receive_rows(

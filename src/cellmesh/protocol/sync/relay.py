@@ -25,7 +25,6 @@ from cellmesh.protocol.core.records import (
 )
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.acknowledgements import PendingAcknowledgements
-from cellmesh.protocol.sync.direction import create_heading
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame
 from cellmesh.protocol.sync.index import list_topics
@@ -37,6 +36,7 @@ from cellmesh.protocol.sync.queue import (
     QueuedItem,
     sort_messages,
 )
+from cellmesh.protocol.sync.record_spread import create_spread
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
 from cellmesh.protocol.sync.summaries import RECENT_AGE_US
@@ -78,6 +78,7 @@ MAX_HEADER_COUNT = 8  # With an answer.
 PUSHED_HEADER_SHARE = 0.5  # Of the pushes, for each further header.
 REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pushed records.
 MAX_WHOLE_SHARE = 0.45  # Of a turn. A longer record may be sent in fragments.
+RECENT_SHARE = 0.5
 IDLE_SUMMARY_COUNT = 4
 PARALLEL_SUMMARY_SCORE = 16  # Among many relays, a summary of this score goes in every turn.
 OWN_RECORD_COUNT = 8  # So many of this node's unacknowledged records are queued at a time.
@@ -110,7 +111,8 @@ class Relay:
         self._answer_budget_bits = ANSWER_CAPACITY_TURNS * self._turn_bits
         self._relay_count = 0  # The others that this one hears.
         self._unsent_message_count = 0  # Those that the last turn left.
-        self.queue = GossipQueue(grid)
+        self.queue = GossipQueue(context.address, grid)
+        self.is_leaf = False  # Then the repeaters reach all its readers, and it does no repair.
         self.acknowledgements = PendingAcknowledgements(state.store)
         self.grants = WindowGrants(grid)
         self.coverage = Coverage(context, grid, state.store)
@@ -189,7 +191,7 @@ class Relay:
             for message in filter(
                 record.covers_message, store.rings.get(record.owner, {}).values()
             ):
-                queue.remove_item(message.key)
+                queue.note_delivery(message.key)
             self._repair.summarizer.note_change(record.recipient, DISTANT_PAST_US)
         elif isinstance(record, Cell) and record.kind == END:
             self._end_repeats_us[record] = created_us + END_REPEAT_INTERVAL_US
@@ -205,8 +207,9 @@ class Relay:
             limit = URGENT_EXPOSURE
         has_priority |= is_urgent(record)
         item = queue.push_record(record, limit, created_us, now_us, has_priority)
-        if not has_priority:
-            item.heading = create_heading(self._context, store, self.coverage, record)
+        is_estimated = self.coverage.zones and limit > OLD_EXPOSURE and not has_priority
+        if is_estimated and not isinstance(record, Cell):
+            item.spread = create_spread(self._context, store, self.coverage, record)
 
     def offer_record(self, record: Record, demand: float, now_us: int) -> None:
         if (
@@ -227,9 +230,9 @@ class Relay:
                 self.queue.request_record(record, 1, now_us)
 
     def add_urgent_records(self, body: FrameBody, now_us: int) -> None:
-        """Most readers of a call need only the header of a predecessor, which follows the call."""
+        """They go by exposure alone: in a round robin of owners, a call would yield to all."""
         items = [item for item in chain(*self.queue.list_due_items(now_us)) if item.is_urgent]
-        items.sort(key=lambda item: item.exposure * (1 if is_urgent(item.record) else 2))
+        items.sort(key=lambda item: item.exposure)
         self._add_items(body, items, 0)
 
     def fill_turn(self, body: FrameBody, slot: int, has_spare_airtime: bool, now_us: int) -> None:
@@ -279,7 +282,7 @@ class Relay:
 
     def fill_window(self, body: FrameBody, now_us: int) -> bool:
         """Return whether to send `body`. A window is contended, so that counts as no exposure."""
-        items = self.queue.list_window_items(now_us)
+        items = [] if self.is_leaf else self.queue.list_window_items(now_us)
         for item in items:
             item.has_had_window = True
             body.add_item(create_update(self._state, item.record))
@@ -292,7 +295,7 @@ class Relay:
         """`due_bits` is the size of what waits behind. It keeps the room beyond repair's share."""
         repair, rng = self._repair, self._context.rng
         # Known differences mostly go first: finding more of them does not shorten a backlog.
-        are_answers_first = rng.random() > REPAIR_FIRST_SHARE
+        are_answers_first = self.is_leaf or rng.random() > REPAIR_FIRST_SHARE
         mail = [item for item in answers if not isinstance(item.record, Cell)]
         cells = [item for item in answers if isinstance(item.record, Cell)]
         classes = [(mail, MAIL_ANSWER_SHARE), (cells, CELL_ANSWER_SHARE)]
@@ -304,13 +307,14 @@ class Relay:
             body, int(body.free_bits * (1 - REQUEST_SHARE)) if due_bits else 0, now_us
         )
         repair.summarizer.add_splits(body, int(body.free_bits * (1 - REQUEST_SHARE)))
-        if are_answers_first and any(item.demand > 0 for item in mail[1:]):
+        if are_answers_first and (self.is_leaf or any(item.demand > 0 for item in mail[1:])):
             return
         summary_count, min_score = (IDLE_SUMMARY_COUNT, 0.25) if is_idle else (1, 1.0)
         if self.queue.has_parallel_paths() and not is_idle:
             min_score = PARALLEL_SUMMARY_SCORE * rng.random()
         topics = self._list_topics(now_us)
-        repair.summarizer.add_recent_summary(body, topics, now_us)
+        if RECENT_SHARE == 1 or not self.coverage.zones or rng.random() < RECENT_SHARE:
+            repair.summarizer.add_recent_summary(body, topics, now_us)
         repair.summarizer.add_summaries(body, topics, summary_count, min_score, now_us)
         if rng.random() * (1 + self._relay_count) < (1 if is_idle else 0.25):
             repair.add_sweep(body, min(due_bits, int(body.free_bits * (1 - REQUEST_SHARE))))
@@ -381,6 +385,8 @@ class Relay:
                 ]
                 for cell in (*recent, end):
                     self.queue.push_record(cell, CELL_EXPOSURE, now_us, now_us)
+            elif end.owner == self._context.address:  # A reader may hear only one of its turns.
+                self.queue.push_record(end, CELL_EXPOSURE, now_us, now_us)
 
     def _list_message_sizes(self, body: FrameBody, items: list[QueuedItem]) -> list[int]:
         """Return the bits of each message among `items`, or of enough of them to fill `body`."""
@@ -434,8 +440,6 @@ class Relay:
             if body.add_item(update, item_purpose, item_reserve_bits):
                 item.offset = 0
                 self.queue.note_send(item, 1)
-                if item.heading:
-                    item.heading.note_send(self._context.address)
                 if isinstance(item.record, Message):
                     self._add_headers(body, item.record, item_purpose, item_reserve_bits)
             elif body.count_bits(update) > max_whole_bits and (
@@ -449,7 +453,7 @@ class Relay:
 
 def create_update(state: NodeState, record: Record) -> Update:
     """A header needs no age, and an age is known only of the held version."""
-    held = state.store.get_record(record.key)
+    held, attachments = state.store.get_record(record.key), state.list_attachments(record)
     if held != record:
-        return Update(record, DISTANT_PAST_US)
-    return Update(record, state.store.get_created_us(record) + state.clock.offset_us)
+        return Update(record, DISTANT_PAST_US, attachments)
+    return Update(record, state.store.get_created_us(record) + state.clock.offset_us, attachments)

@@ -20,6 +20,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from cellmesh.protocol.access.slots import SPREAD_ROUNDS, SlotGrid
+from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
 from cellmesh.protocol.context import NEVER_US, NodeContext
 from cellmesh.protocol.core.gaps import IDENTITY_NUMBERS, MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
@@ -57,6 +58,7 @@ MIN_FILTER_BITS_PER_RECORD = 4  # A filter then hides 15% of the missing records
 MAX_FILTER_BITS_PER_RECORD = 10  # and then 2%.
 MIN_SPLIT_COUNT = 8  # A range with fewer records gets no smaller, and waits for more room.
 SWEEP_RECORD_COUNT = 24  # In an unprompted filter.
+RECENT_RECORD_COUNT = 8  # In one of only the newest records.
 SWEEP_SLACK_COUNT = 8  # Its upper bound is the shortest among a quarter of so many.
 READERS_PER_ROUND = 100  # The readers of a topic spread their requests over time at this rate.
 MAX_REQUEST_COUNT = 3  # For mail, by a radio, without a new summary.
@@ -228,7 +230,9 @@ class Repair:
         for each in ring:
             self._offer_record(each._replace(body=None), demand, now_us)
 
-    def add_requests(self, body: FrameBody, reserved_bits: int, now_us: int) -> None:
+    def add_requests(
+        self, body: FrameBody, reserved_bits: int, now_us: int, is_mail_only: bool = False
+    ) -> None:
         """Add the requests that are due and fit, those for mail first."""
         if now_us < self.held_until_us:
             return
@@ -242,7 +246,7 @@ class Repair:
         due_us = self._topics_due_us
         # A topic that has waited for a lap goes first, so that mail cannot starve it.
         for topic in sorted(due_us, key=lambda each: due_us[each] + (each < 0) * self._grid.lap_us):
-            if due_us[topic] <= now_us:
+            if due_us[topic] <= now_us and (topic >= 0 or not is_mail_only):
                 self._add_filters(body, topic, reserved_bits, now_us)
         self.unanswered_count += len(body.items) > item_count
 
@@ -273,16 +277,17 @@ class Repair:
             for each in item.select_messages(self._state.store.rings.get(item.sender, {}))
         ]
 
-    def add_sweep(self, body: FrameBody, reserved_bits: int) -> None:
+    def add_sweep(self, body: FrameBody, reserved_bits: int, is_recent: bool = False) -> None:
         """Add a filter of some range of all records, for radios that hold what no relay does."""
         rng, end = self._context.rng, find_settled_bound(ALL_TOPIC, body, self._grid)
         entries = self.index.list_entries(ALL_TOPIC, 0, end)
-        if len(entries) > SWEEP_RECORD_COUNT and rng.random() < 0.5:
+        if not is_recent and len(entries) > SWEEP_RECORD_COUNT and rng.random() < 0.5:
             # The slack of one long range would round most draws to a few bounds.
             older = entries[: rng.randrange(1, len(entries)) + SWEEP_SLACK_COUNT]
             end = split_range(older, 0, end, [SWEEP_SLACK_COUNT])[-1] or end
             entries = self.index.list_entries(ALL_TOPIC, 0, end)
-        start = split_range(entries, 0, end, [SWEEP_RECORD_COUNT])[-1]
+        record_count = RECENT_RECORD_COUNT if is_recent else SWEEP_RECORD_COUNT
+        start = split_range(entries, 0, end, [record_count])[-1]
         entries = [each for each in entries if each.key >= start]
         self._add_filter(body, Filter(ALL_TOPIC, start, end, 0, 0), entries, reserved_bits)
 
@@ -367,7 +372,7 @@ class Repair:
             return
         self._awaited_topics.add(sender)
         max_interval_us = (
-            grid.gap_timeout_us // 4
+            grid.gap_timeout_us // 4 - grid.lap_us * body.origin.is_turn  # The wait for a turn.
             if own_requests
             else MAX_REQUEST_INTERVAL_LAPS * grid.turn_interval_us
         )
@@ -398,7 +403,7 @@ class Repair:
             if compute_digest(index.list_entries(topic, *each[:2])) == each.digest
             and not self._is_premature(topic, now_us)
         ]
-        repeats = []
+        repeats, needs_window = [], False
         while differences:
             # One filter of adjacent ranges is shorter than two.
             for count in range(len(differences), 0, -1):
@@ -418,12 +423,16 @@ class Repair:
                     self.summarizer.request_split(topic, start, end)
                 elif not body.add_item(item, None, reserved_bits):
                     break
+                # Among few relays windows are mostly idle, and one holds a filter of 70 records.
+                needs_window = topic >= 0 and self._offers.relay_count < MAX_SPARSE_COUNT
             for each in differences[:count] if topic >= 0 and not self.is_relay else ():
                 if each.request_count + 1 < MAX_REQUEST_COUNT:
                     repeats.append(each._replace(request_count=each.request_count + 1))
             del differences[:count]
             self._awaited_topics.add(topic)
-        if repeats and not differences:
+        if needs_window:
+            self.unanswered_count += 1
+        elif repeats and not differences:
             self._topics_due_us[topic] = now_us + self._grid.spread_us
         differences[:] = sorted(differences + repeats, reverse=True)
         if not differences:

@@ -9,6 +9,7 @@ from cellmesh.protocol.core.records import Cell, Message, Receipt, Record
 from cellmesh.protocol.core.rows import TICK_US
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT, Network
+from cellmesh.protocol.sharing import share_results
 from cellmesh.protocol.wire.bits import MAX_UNSIGNED, BitReader, BitWriter, MalformedFrameError
 from cellmesh.protocol.wire.confirmation_codec import (
     read_confirmations,
@@ -119,7 +120,7 @@ def _create_context(origin: FrameOrigin, age_code: int, previous: Item | None) -
 def _write_update(
     writer: BitWriter, network: Network, item: Update, origin: FrameOrigin, previous: Item | None
 ) -> None:
-    content, created_us = item
+    content, created_us, _ = item
     age = max(0, origin.time_us // AGE_UNIT_US - created_us // AGE_UNIT_US)
     writer.write_unsigned(age_code := 0 if created_us < 0 else age + 1, 2)
     if isinstance(content, Fragment):
@@ -191,7 +192,7 @@ def _read_turn_usage(reader: BitReader, origin: FrameOrigin) -> TurnUsage:
     return TurnUsage(claims, checks, reader.read_flag())
 
 
-@lru_cache(maxsize=64)  # Nodes that share an interpreter receive the same frames.
+@share_results(64)
 def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[Item, ...]:
     """Raises MalformedFrameError."""
     reader = BitReader(body)
@@ -262,12 +263,16 @@ class FrameBody:
     def _encode_item(self, item: Item, max_size_bits: int) -> tuple[BitWriter, type, int]:
         writer, origin, telemetry_bits = BitWriter(), self.origin, 0
         item_type = type(item.content if isinstance(item, Update) else item)
+        previous = self.items[-1] if self.items else None
+        for record in item.attachments if isinstance(item, Update) else ():
+            previous = Update(record, DISTANT_PAST_US)
+            _write_type(writer, type(record))
+            _write_update(writer, self._network, previous, origin, None)
         _write_type(writer, item_type)
         match item:
             case Rows():
                 telemetry_bits = write_rows(writer, item, origin, max_size_bits)
             case Update():
-                previous = self.items[-1] if self.items else None
                 _write_update(writer, self._network, item, origin, previous)
             case Acknowledgement():
                 writer.write_bits(item.fingerprint, FINGERPRINT_BITS)
