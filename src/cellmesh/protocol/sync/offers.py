@@ -17,6 +17,7 @@ DOUBLING_ROUNDS = 1.5
 # A relay that lacks a record mostly gets it from another. So a radio offers one only after it has
 # been lacked for a lap for each further relay in range, up to this count, and no relay has had it.
 MAX_LACK_LAPS = 8
+PARALLEL_SLOWDOWN = 8  # Of the doubling, for those offers.
 MAX_PARALLEL_ATTEMPT_COUNT = 4  # Among many relays, an unechoed offer then needs a renewal.
 OFFER_TIMEOUT_ROUNDS = 40  # Without a renewal or an echo.
 MAX_TRACKED_RECORD_COUNT = 1024
@@ -51,7 +52,9 @@ class Offers:
         lap_count = min(self.relay_count - 1, 1 if is_own else MAX_LACK_LAPS)
         # Under a duty cycle limit the next filter is minutes away, and a radio has more airtime.
         if self._grid.are_turns_limited or now_us >= since_us + lap_count * self._grid.lap_us:
-            self._add_record(record, None if is_own else 0, now_us)
+            # Among many relays, hundreds of holders would join in before a busy turn has the echo.
+            slowdown = PARALLEL_SLOWDOWN if lap_count == MAX_LACK_LAPS else 1
+            self._add_record(record, None if is_own else 0, now_us, slowdown)
 
     def note_presence(self, record: Record) -> None:
         """Take a relay's filter, which probably has `record`."""
@@ -100,12 +103,14 @@ class Offers:
         self._records.clear()
         self.due_us = NEVER_US
 
-    def _add_record(self, record: Record, min_delay_us: int | None, now_us: int) -> None:
+    def _add_record(
+        self, record: Record, min_delay_us: int | None, now_us: int, slowdown: int = 1
+    ) -> None:
         """A `min_delay_us` of None means that this node sends it at once."""
         if not self._records:
             rank = self._context.rng.random() * self._grid.owner_count
             self._delay_us = round(DOUBLING_ROUNDS * math.log2(1 + rank) * self._grid.round_us)
-        due_us = now_us if min_delay_us is None else now_us + min_delay_us + self._delay_us
+        due_us = now_us + (0 if min_delay_us is None else min_delay_us + slowdown * self._delay_us)
         old, old_due_us = self._records.get(record.key, (record, due_us))
         fuller = max(old, record, key=lambda each: each.order)
         self._records[record.key] = (fuller, min(due_us, old_due_us))
