@@ -10,7 +10,7 @@ MAX_REQUEST_SHARE = 0.08  # Of the frames that a relay receives in report slots.
 SHARE_SMOOTHING = 0.04  # A relay of a large mesh receives about 25 such frames in a minute.
 PROBABILITY_FACTOR = 0.95  # For each turn, so the probability halves in about a lap.
 MIN_PROBABILITY = 0.02
-MAIL_FACTOR = 3  # Requests for messages are admitted this much more often than others.
+MAIL_FACTOR = 8  # Requests for messages are admitted this much more often than others.
 
 
 class RequestAdmission:

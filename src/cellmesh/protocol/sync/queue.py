@@ -18,7 +18,10 @@ MIN_PATH_RETRY_COUNT = 2
 URGENT_EXPOSURE = 10.0  # About six rounds of turns. A weak reader gets one turn in four.
 FRONT_EXPOSURE = 0.7  # Below this, no near relay has sent the record, so its spread ends here.
 FRONT_VALUE = 6  # The same for the value of a send.
-AGEING_SCALE = 1.0
+LOAD_EXPOSURE = 5.0
+MAX_LOAD_EXPOSURE = 1.0
+USUAL_LOAD = 0.2
+LOAD_SMOOTHING = 0.2
 KEEP_DELIVERED = 1
 AGE_WEIGHT = 0.0
 FRESH_ROUNDS = 20  # A pushed record that is younger than this goes before the answers.
@@ -68,6 +71,7 @@ class GossipQueue:
         self._retry_timeout_us = max(FRESH_ROUNDS * grid.round_us, 4 * grid.turn_interval_us)
         self._items: dict[Key, QueuedItem] = {}  # In the order of their last send, or arrival.
         self._retry_count = 0
+        self._load = 0.0  # The share of this relay's turns that messages take.
         self._are_turns_limited = grid.are_turns_limited  # Then a window takes a turn's airtime.
         self.peers: set[int] = set()
 
@@ -146,6 +150,9 @@ class GossipQueue:
             item.demand, item.is_sent, item.is_lost = item.demand - 1, True, False
             self._items[item.record.key] = self._items.pop(item.record.key)
 
+    def note_load(self, share: float) -> None:
+        self._load += LOAD_SMOOTHING * (share - self._load)
+
     def list_records(self) -> list[Record]:
         return [item.record for item in self._items.values()]
 
@@ -185,6 +192,7 @@ class GossipQueue:
     def list_due_items(self, now_us: int) -> tuple[list[QueuedItem], list[QueuedItem]]:
         """Return the fresh items, least exposed first, and the others in FIFO order."""
         fresh_items, other_items = [], []
+        load_exposure = min(LOAD_EXPOSURE * max(0, self._load - USUAL_LOAD), MAX_LOAD_EXPOSURE)
         for key, item in list(self._items.items()):
             is_sole_copy = item.is_pushed and not item.is_overheard
             is_at_front = item.is_pushed and item.is_at_front
@@ -198,7 +206,7 @@ class GossipQueue:
             if not (
                 item.demand > 0
                 or item.offset
-                or item.missing_exposure > waited_us / self._ageing_us / (AGEING_SCALE if item.spread else 1)
+                or item.missing_exposure > waited_us / self._ageing_us + load_exposure * bool(item.spread)
                 or (is_awaiting_relay and waited_us < self._retry_timeout_us)
             ):
                 del self._items[key]

@@ -13,7 +13,7 @@ from cellmesh.protocol.core.recipients import list_recipients
 from cellmesh.protocol.core.records import POSITION, Message, Receipt
 from cellmesh.protocol.core.store import RecordStore
 
-UNIT_READER_SHARE = 0.02  # A send that is the first to reach this share of the readers is worth 1,
+UNIT_READER_SHARE = 0.03  # A send that is the first to reach this share of the readers is worth 1,
 UNIT_REPEATER_COUNT = 1.5  # and so is one that is the first to reach so many repeaters.
 READER_COUNT_EXPONENT = 0.2  # Each reader that misses a message sends a request.
 RECEIPT_WEIGHT = 0.3  # Of a receipt's reader, who already knows that a relay has the message.

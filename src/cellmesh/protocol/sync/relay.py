@@ -78,6 +78,7 @@ MAX_HEADER_COUNT = 8  # With an answer.
 PUSHED_HEADER_SHARE = 0.5  # Of the pushes, for each further header.
 REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pushed records.
 MAX_WHOLE_SHARE = 0.45  # Of a turn. A longer record may be sent in fragments.
+USE_SPREAD = 1
 RECENT_SHARE = 0.5
 IDLE_SUMMARY_COUNT = 4
 PARALLEL_SUMMARY_SCORE = 16  # Among many relays, a summary of this score goes in every turn.
@@ -158,6 +159,7 @@ class Relay:
     def note_sent_turn(self, body: FrameBody, slot: int) -> None:
         row_items = [item for item in body.items if isinstance(item, Rows)]
         self._liveness.risks.note_turn(row_items, 1, body.origin.time_us)
+        self.queue.note_load(body.purpose_sizes_bits[Purpose.MESSAGES] / self._turn_bits)
         contents = [item.content for item in body.items if isinstance(item, Update)]
         keys = [each.key for each in contents if isinstance(each, Record)]
         self._sent_turns.append((self._grid.count_slots(SlotKind.TURN, slot), keys))
@@ -207,7 +209,7 @@ class Relay:
             limit = URGENT_EXPOSURE
         has_priority |= is_urgent(record)
         item = queue.push_record(record, limit, created_us, now_us, has_priority)
-        is_estimated = self.coverage.zones and limit > OLD_EXPOSURE and not has_priority
+        is_estimated = USE_SPREAD and self.coverage.zones and limit > OLD_EXPOSURE and not has_priority
         if is_estimated and not isinstance(record, Cell):
             item.spread = create_spread(self._context, store, self.coverage, record)
 
