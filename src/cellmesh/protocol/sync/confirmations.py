@@ -14,6 +14,7 @@ from operator import and_, xor
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
 from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.core.clock import MILLISECOND_US
 from cellmesh.protocol.core.confirmations import create_mask, list_addresses
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
@@ -34,7 +35,8 @@ MAX_TURN_SHARE = 0.4  # and those of several.
 BLOCK_SIZE = 8  # A turn has all known members of a block of addresses, which lengthens the runs.
 FULL_PRIORITY_COUNT = 12  # So many second-hand members are worth a message's id in every turn.
 MAX_REQUEST_INTERVAL_US = GONE_TIMEOUT_US // 3
-EAGER_REPORT_COUNT = 2  # Later attempts take every second report, so that rows get through.
+FRESH_AGE_US = 2 * MAX_REQUEST_INTERVAL_US
+EAGER_REPORT_COUNT = 2  # Later attempts leave ever more reports to the rows.
 JOINT_COUNT = 4  # One report confirms any of its sender's so many newest messages.
 CANDIDATE_COUNT = 6  # A receiver may have newer ones. It tries 57 sets, so 1 in 2^34 is mistaken.
 
@@ -58,6 +60,7 @@ class _Progress:
     repeat_mask: int = 0  # and those of them that it sends twice.
     report_count: int | None = None  # Of its own confirmation, while no turn has had that.
     is_delivered: bool = False
+    is_requested: bool = False  # By its sender, since this node last considered a request.
     # By address: when a turn should have had a confirmation that this node overheard.
     echoes_due_us: dict[int, int] = field(default_factory=dict)
 
@@ -72,6 +75,7 @@ class ConfirmationExchange:
         self._min_interval_us = max(grid.cycle_us // 2, 2 * grid.turn_interval_us)
         self._first_request_us = grid.cycle_us + self._min_interval_us  # Each owner has reported.
         self._has_reported = False  # In its last report.
+        self._skipped_count = 0  # The reports since one had an item.
         self._progress = {  # A request recovers whatever the last boot had yet to send.
             key: _Progress(0, self._min_interval_us, is_delivered=bool(mask & self._own_bit))
             for key, mask in self._sets.masks.items()
@@ -96,6 +100,8 @@ class ConfirmationExchange:
         if item.is_request:
             answer_mask = item.mask & self._sets.masks[item.message_id]
             progress.due_mask |= answer_mask
+            if origin.sender == item.message_id.sender and item.mask & ~answer_mask:
+                progress.is_requested = True
             if answer_mask & self._own_bit and progress.report_count is None:
                 progress.report_count = 0
             return
@@ -126,7 +132,8 @@ class ConfirmationExchange:
             for key, each in self._progress.items()
             if each.report_count is not None
         ]
-        if pending and not (has_reported and min(pending)[0] >= EAGER_REPORT_COUNT):
+        self._skipped_count = 0 if has_reported else self._skipped_count + 1
+        if pending and self._skipped_count >= self._count_skips(min(pending)[0]):
             count, _, key = min(pending)
             # A relay that lacks one of the messages cannot read a joint item, so some are single.
             keys = self._list_joint_keys(key) if count % 3 < 2 else [key]
@@ -183,6 +190,25 @@ class ConfirmationExchange:
                 progress.due_mask |= self._own_bit
                 progress.repeat_mask |= self._own_bit
 
+    def _count_skips(self, report_count: int) -> int:
+        """Among many relays, the echo is often what was lost, and a request recovers the rest."""
+        skip_count = max(0, report_count + 1 - EAGER_REPORT_COUNT)
+        return min(skip_count, 1) if self.relay_count < MAX_SPARSE_COUNT else skip_count**2
+
+    def _draw_request(self, key: MessageId, now_us: int) -> bool:
+        """All neighbours hear the answer, so a few requests serve many relays.
+
+        Among many, they also get rarer with the message's age, unless its sender has made one.
+        """
+        progress, weight = self._progress[key], float(self.relay_count)
+        is_requested, progress.is_requested = progress.is_requested, False
+        message = self._state.store.get_record(key)
+        if self.relay_count >= MAX_SPARSE_COUNT and message is not None:
+            age_us = now_us + self._state.clock.offset_us - message.stamp * MILLISECOND_US
+            weight = weight / 2 if is_requested else weight * max(1, age_us / FRESH_AGE_US) ** 2
+        draw = self._context.rng.random() * weight
+        return key.sender == self._context.address or draw <= MAX_SPARSE_COUNT / 2
+
     def _list_unechoed(self, progress: _Progress, now_us: int) -> list[int]:
         addresses = [each for each, due_us in progress.echoes_due_us.items() if due_us <= now_us]
         return addresses[:MAX_CARRIED_COUNT]
@@ -219,15 +245,13 @@ class ConfirmationExchange:
         self, body: FrameBody, keys: list[MessageId], reserved_bits: int, now_us: int
     ) -> bool:
         """Consider the most overdue of `keys`; return whether a request was added."""
-        presence, context = self._state.presence, self._context
+        presence = self._state.presence
         for key in sorted(keys, key=lambda each: self._progress[each].request_us):
             if now_us < (progress := self._progress[key]).request_us:
                 break
             progress.request_us = now_us + progress.interval_us
             progress.interval_us = min(2 * progress.interval_us, MAX_REQUEST_INTERVAL_US)
-            # All neighbours hear the answer, so a few requests serve many relays.
-            draw = context.rng.random() * self.relay_count
-            if key.sender != context.address and draw > MAX_SPARSE_COUNT / 2:
+            if not self._draw_request(key, now_us):
                 continue
             missing_mask = self._sets.compute_missing_mask(key) & ~self._own_bit
             live_mask = create_mask(filter(self._state.is_live, list_addresses(missing_mask)))

@@ -13,6 +13,7 @@ from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_U
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import SITE
 from cellmesh.protocol.sync.announcements import KeyAnnouncer
+from cellmesh.protocol.sync.bulletins import BulletinUplink
 from cellmesh.protocol.sync.dispatch import ABSENCE_LAPS, FrameDispatcher
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Framer, OutgoingFrame
@@ -47,7 +48,7 @@ class Activity(Enum):
     WINDOW = auto()
     TURN = auto()
     BORROWED_TURN = auto()
-    CALL = auto()  # Urgent records, in any slot.
+    CALL = auto()  # Urgent records or bulletins, outside this node's own slots.
     ADVERTISEMENT = auto()
     ANNOUNCEMENT = auto()  # Of the network key, in a window.
     PEER_FRAME = auto()
@@ -77,6 +78,7 @@ class Gossip:
             context, grid, state, self._offers, lambda *offer: self._records.offer_record(*offer)
         )
         self._peers = PeerRepair(context, grid, state, self._repair)
+        self._bulletins = BulletinUplink(context, grid, state)
         self._borrower = TurnBorrower(context, grid)
         self._window = Window(context, grid, state, self._fragmenter, self._offers)
         self.uplink = Uplink(
@@ -143,7 +145,8 @@ class Gossip:
         if Activity.RENEWAL not in slots and self._needs_window_renewal(now_us):
             skip_count = self._context.rng.randrange(ANSWER_ROUNDS)
             slots[Activity.RENEWAL] = grid.find_slot(SlotKind.WINDOW, first_slot, skip_count)
-        if self._window.calls.has_calls() and Activity.CALL not in slots:
+        has_calls = self._window.calls.has_calls() or self._bulletins.has_records()
+        if has_calls and Activity.CALL not in slots:
             slots[Activity.CALL] = self._find_call_slot(first_slot)
         if now_us >= self._announcer.window_due_us and Activity.ANNOUNCEMENT not in slots:
             slots[Activity.ANNOUNCEMENT] = grid.find_slot(SlotKind.WINDOW, first_slot)
@@ -501,7 +504,8 @@ class Gossip:
 
     def _build_call(self, slot: int, slot_count: int, now_us: int) -> OutgoingFrame | None:
         """A relay on a single path borrows turns and uses windows for any message instead."""
-        records = self._window.calls.draw_records(self.grid.get_kind(slot), now_us)
+        source = self._window.calls if self._window.calls.has_calls() else self._bulletins
+        records = source.draw_records(self.grid.get_kind(slot), now_us)
         if self._context.is_repeater:
             may_send = self._liveness.has_many_repeaters
         else:
@@ -597,6 +601,7 @@ class Gossip:
         if relay.queue.has_parallel_paths() and self.uplink.admission.is_congested():
             body.add_item(Congestion())
         may_repeat = self._budget.has_surplus(now_us) and backbone.get_parent() is not None
+        relay.add_bulletins(body, now_us)
         self.uplink.confirmations.fill_turn(body, now_us)
         self._add_recent_sweep(body, 0)
         relay.fill_turn(body, slot, may_repeat, now_us)

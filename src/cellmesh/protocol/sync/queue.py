@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.core.records import Key, Message, Receipt, Record, is_urgent
+from cellmesh.protocol.sync.bulletins import is_bulletin
 from cellmesh.protocol.sync.record_spread import RecordSpread
 
 PATH_SEND_COUNT = 14
@@ -196,7 +197,10 @@ class GossipQueue:
         for key, item in list(self._items.items()):
             is_sole_copy = item.is_pushed and not item.is_overheard
             is_at_front = item.is_pushed and item.is_at_front
-            is_at_front &= isinstance(item.record, Message) and item.limit > 1
+            is_at_front &= item.limit > 1 and (
+                isinstance(item.record, Message)
+                or (is_bulletin(item.record) and self.has_parallel_paths())
+            )
             if not item.is_sent and (is_sole_copy or is_at_front or self._is_needed_on_path(item)):
                 item.queued_us = now_us  # No other node may send it, so it waits for room.
             waited_us = now_us - item.queued_us

@@ -8,7 +8,7 @@ from cellmesh.protocol.access.coverage import Coverage
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
-from cellmesh.protocol.core.presence import SHUTDOWN_NOTICE_US
+from cellmesh.protocol.core.presence import GONE_TIMEOUT_US, SHUTDOWN_NOTICE_US
 from cellmesh.protocol.core.recipients import is_direct, map_recipient_names
 from cellmesh.protocol.core.records import (
     END,
@@ -25,6 +25,7 @@ from cellmesh.protocol.core.records import (
 )
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.acknowledgements import PendingAcknowledgements
+from cellmesh.protocol.sync.bulletins import BulletinBudget, is_bulletin
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame
 from cellmesh.protocol.sync.index import list_topics
@@ -110,6 +111,7 @@ class Relay:
         self._end_repeats_us: dict[Cell, int] = {}
         self._turn_bits = 8 * grid.sizes_bytes[SlotKind.TURN]
         self._answer_budget_bits = ANSWER_CAPACITY_TURNS * self._turn_bits
+        self._bulletin_budget = BulletinBudget(self._turn_bits)
         self._relay_count = 0  # The others that this one hears.
         self._unsent_message_count = 0  # Those that the last turn left.
         self.queue = GossipQueue(context.address, grid)
@@ -199,7 +201,9 @@ class Relay:
             self._end_repeats_us[record] = created_us + END_REPEAT_INTERVAL_US
         if created_us < now_us - FRESH_ROUNDS * self._grid.round_us:
             # If this relay was running when it was made, its readers probably lack it too.
-            limit = TRANSIT_EXPOSURE if created_us > self._start_us else OLD_EXPOSURE
+            is_late_bulletin = is_bulletin(record) and created_us > now_us - GONE_TIMEOUT_US
+            late_limit = limit if is_late_bulletin and queue.has_parallel_paths() else TRANSIT_EXPOSURE
+            limit = late_limit if created_us > self._start_us else OLD_EXPOSURE
         elif is_urgent(record):
             for each in list_predecessors(store, record, now_us):
                 queue.push_record(each, URGENT_EXPOSURE, now_us, now_us, has_priority=True)
@@ -237,13 +241,27 @@ class Relay:
         items.sort(key=lambda item: item.exposure)
         self._add_items(body, items, 0)
 
+    def add_bulletins(self, body: FrameBody, now_us: int) -> None:
+        """Among many relays, add the pushed ones that fit whole, least exposed first."""
+        (budget := self._bulletin_budget).start_turn()
+        if not (self.queue.has_parallel_paths() and any(map(is_bulletin, self.queue.list_records()))):
+            return
+        items = chain(*self.queue.list_due_items(now_us))
+        items = (each for each in items if is_bulletin(each.record) and each.limit > OLD_EXPOSURE)
+        for item in sorted(items, key=lambda item: item.exposure):
+            size_bits = body.count_bits(create_update(self._state, item.record))
+            if size_bits <= min(body.free_bits, budget.balance_bits):
+                self._add_items(body, [item], 0)
+                budget.balance_bits -= size_bits
+
     def fill_turn(self, body: FrameBody, slot: int, has_spare_airtime: bool, now_us: int) -> None:
         """Call `add_urgent_records` first."""
         if (address := self.grants.grant_window(slot, now_us)) is not None:
             body.add_item(Reservation(address))
         self._repeat_ends(now_us)
+        added_records = [each.content for each in body.items if isinstance(each, Update)]
         fresh_items, answers = (
-            [item for item in items if not item.is_urgent]
+            [item for item in items if not (item.is_urgent or item.record in added_records)]
             for items in self.queue.list_due_items(now_us)
         )
         repeats = [item for item in fresh_items if item.is_repeat] if answers else []

@@ -81,7 +81,7 @@ class PeerMarker:
 
 @dataclass(frozen=True)
 class CallMarker:
-    """The first item of a frame with urgent records, which any node may send in any slot."""
+    """The first item of a frame with urgent records or bulletins, which may take any slot."""
 
 
 class Summary(NamedTuple):

@@ -1,0 +1,59 @@
+"""Places and roster changes in a large mesh: long records that every member needs.
+
+As fragments they rarely get through a load, because each relay captures other parts, and all start
+with the same one. So they travel whole, within budgets. See journal/places.md.
+"""
+
+from cellmesh.protocol.access.slots import SlotGrid, SlotKind
+from cellmesh.protocol.context import SECOND_US, NodeContext
+from cellmesh.protocol.core.node_state import NodeState
+from cellmesh.protocol.core.records import SIGNED_KINDS, Cell, Record
+from cellmesh.protocol.values import PLACE_KINDS
+
+BULLETIN_KINDS = frozenset((*PLACE_KINDS, *SIGNED_KINDS))
+# A relay puts bulletins first in this share of its turns' bits, with a burst of so many turns.
+TURN_RATE_SHARE = 0.3
+TURN_CAPACITY_COUNT = 1.5
+# A radio sends about five frames in the first minute, and then one in this time.
+FRAME_INTERVAL_US = 60 * SECOND_US
+FRAME_WEIGHT = 5
+
+
+def is_bulletin(record: Record) -> bool:
+    return isinstance(record, Cell) and record.kind in BULLETIN_KINDS
+
+
+class BulletinUplink:
+    """A radio also sends its pending bulletins in turn slots, which hold them whole."""
+
+    def __init__(self, context: NodeContext, grid: SlotGrid, state: NodeState) -> None:
+        self._context = context
+        self._state = state
+        self._is_enabled = grid.lane_count >= 2 and not context.is_repeater
+        self._repaid_us = 0  # Each frame adds an interval.
+
+    def has_records(self) -> bool:
+        return self._is_enabled and any(map(is_bulletin, self._state.unacknowledged.values()))
+
+    def draw_records(self, kind: SlotKind, now_us: int) -> list[Record]:
+        """Return the records of a call frame in a slot of `kind`, if any."""
+        if kind is not SlotKind.TURN or not self.has_records():
+            return []
+        rng, debt_us = self._context.rng, max(0, self._repaid_us - now_us)
+        if rng.random() >= FRAME_WEIGHT / (1 + debt_us / FRAME_INTERVAL_US) ** 2.5:
+            return []
+        self._repaid_us = now_us + debt_us + FRAME_INTERVAL_US
+        records = list(filter(is_bulletin, self._state.unacknowledged.values()))
+        return rng.sample(records, len(records))
+
+
+class BulletinBudget:
+    """The bits with which a relay may put bulletins before messages."""
+
+    def __init__(self, turn_bits: int) -> None:
+        self._turn_bits = turn_bits
+        self.balance_bits = TURN_CAPACITY_COUNT * turn_bits
+
+    def start_turn(self) -> None:
+        balance_bits = self.balance_bits + TURN_RATE_SHARE * self._turn_bits
+        self.balance_bits = min(balance_bits, TURN_CAPACITY_COUNT * self._turn_bits)
