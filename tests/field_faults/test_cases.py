@@ -127,9 +127,13 @@ def test_slow_modem_delivers_everything_and_reports_no_live_node_gone(start_case
 def test_slow_modem_leaves_no_copy_stuck(tmp_path):
     """A stuck copy depends on the seed, so a single one could pass by chance."""
     scenario = load_scenario(CASES_DIRECTORY / "slow_modem")
+    counts = []
     for seed in range(1, 25):
         mesh = Simulation(RunSetup(scenario.replace_seed(seed)), tmp_path / str(seed))
-        assert mesh.finish().stuck_copies == [], f"{seed=}"
+        counts.append(len(mesh.finish().stuck_copies))
+    if counts.count(0) < 18 or max(counts) > 20:  # The open bug explains only a few.
+        pytest.fail(f"stuck copies by seed: {counts=}")
+    assert not any(counts)
 
 
 def test_last_writes_before_a_shutdown_are_shown_before_the_owner_is_gone(settled_mesh):

@@ -43,7 +43,7 @@ def test_churn_reports_no_running_radio_gone(tmp_path):
 @expect_failure("false-gone")
 def test_implosion_reports_no_running_radio_gone(tmp_path):
     false_gone_count = run_reference(tmp_path, "implosion", 4500, 2)["false_gone_count"]
-    if false_gone_count > 100:  # No expected failure: the open bug explains only a few.
+    if false_gone_count > 20:  # No expected failure: the open bug explains only a few.
         pytest.fail(f"{false_gone_count=}")
     assert false_gone_count == 0
 

@@ -6,17 +6,18 @@ import pytest
 
 from cellmesh.protocol.access.coverage import Coverage
 from cellmesh.protocol.access.neighbours import Neighbour
-from cellmesh.protocol.core.records import POSITION, SITE, Cell
+from cellmesh.protocol.core.records import POSITION, SITE, SITE_UNIT_M, Cell, Message
 from cellmesh.protocol.core.rows import TICK_MS, Form, Row
 from cellmesh.protocol.provisioning import Enrolment, NodeKind, provision_network
-from cellmesh.protocol.sync.direction import Heading
+from cellmesh.protocol.sync.record_spread import create_spread
 from cellmesh.protocol.sync.row_selection import RowSelector
 from cellmesh.protocol.sync.row_spread import RowSpread
 from tests.support.protocol_stack import ProtocolStack
 
 REPEATER_COUNT = 16
 OWN = 6
-SPACING_CELLS = 100
+SPACING_M = 3_000
+SPACING_CELLS = SPACING_M // 20
 NEIGHBOURS = {OWN - 1: Neighbour(45, 0), OWN + 1: Neighbour(45, 0)}
 
 
@@ -27,13 +28,14 @@ def relay(network):
     nodes = provision_network(enrolments, network.radio, 45, -120, 20, random.Random(1))
     relay = ProtocolStack(nodes[OWN])
     for address in range(REPEATER_COUNT):
-        relay.state.store.set_cell(Cell(address, SITE, 1, (address * SPACING_CELLS, 0)), 0)
+        site = (address * SPACING_M // SITE_UNIT_M, 0)
+        relay.state.store.set_cell(Cell(address, SITE, 1, site), 0)
     return relay
 
 
 @pytest.fixture
 def coverage(relay):
-    coverage = Coverage(OWN, relay.grid, relay.state.store)
+    coverage = Coverage(relay.context, relay.grid, relay.state.store)
     coverage.update_shares(NEIGHBOURS)
     return coverage
 
@@ -52,23 +54,42 @@ def test_turn_reaches_the_near_zones_and_not_that_of_its_partner(relay, coverage
 def test_there_is_no_estimate_without_a_heard_repeater(coverage):
     coverage.update_shares({})
     row = create_fix(20, 0, 1)
-    assert RowSpread(OWN, coverage).note_rows([row], [row], OWN - 1) is None
+    assert RowSpread(coverage).note_rows([row], [row], OWN - 1) is None
 
 
 def test_turn_from_the_unserved_side_removes_more_lag_than_a_repeat(coverage):
     row, factors = create_fix(20, 0, 1), []
     for sender in (OWN - 2, OWN + 2):
-        spread = RowSpread(OWN, coverage)
+        spread = RowSpread(coverage)
         spread.note_rows([row], [row], OWN - 2)
         factors.append(spread.note_rows([row], [], sender)[Form.FIX][0])
     assert factors[1] < factors[0] < 1
 
 
-@pytest.mark.parametrize(("sender", "expected"), [(OWN - 2, True), (OWN + 2, False)])
-def test_send_is_useful_until_a_relay_nearer_to_the_reader_has_sent(coverage, sender, expected):
-    heading = Heading(coverage, OWN, {REPEATER_COUNT - 1})
-    heading.note_send(sender)
-    assert heading.is_useful() == expected
+def test_position_is_in_the_zone_of_the_nearest_site(coverage):
+    counts = coverage.count_points([complex(3.4 * SPACING_CELLS, 0), complex(9 * SPACING_CELLS, 9)])
+    assert counts.nonzero()[0].tolist() == [3, 9]
+
+
+def compute_send_value(relay, coverage, reader_zone, senders):
+    """Return the value of a message from zone 0 after turns of `senders`."""
+    relay.state.merge_rows([create_fix(20, 0, reader_zone + 1)], 0)
+    relay.state.merge_rows([create_fix(21, reader_zone, reader_zone + 1)], 0)
+    message = Message(20, 1, 1, 1, 1, 21, 0, (), b"text")
+    spread = create_spread(relay.context, relay.state.store, coverage, message)
+    for sender in senders:
+        spread.note_frame(sender, 1)
+    return spread.value
+
+
+def test_send_is_worth_more_toward_the_reader_than_away_from_it(relay, coverage):
+    values = [compute_send_value(relay, coverage, zone, [OWN - 2]) for zone in (1, OWN + 1)]
+    assert values[1] > 2 * values[0]
+
+
+def test_send_is_worthless_once_the_repeaters_on_both_sides_have_sent(relay, coverage):
+    senders = [OWN - 2, OWN + 2, OWN - 1, OWN + 1]
+    assert compute_send_value(relay, coverage, OWN + 5, senders) < 1
 
 
 def test_position_that_has_lasted_goes_before_an_equally_exposed_new_one(relay, coverage):

@@ -42,7 +42,7 @@ def test_set_covers_the_owners_that_overheard_sets_omitted(ridge, exposed_span):
 
 @pytest.mark.parametrize(("gain", "expected_address"), [(0, 1), (8, 9)])
 def test_heartbeat_of_an_expiring_owner_goes_before_a_fix(ridge, gain, expected_address):
-    coverage = Coverage(ridge.address, ridge.grid, ridge.state.store)
+    coverage = Coverage(ridge.context, ridge.grid, ridge.state.store)
     selector = RowSelector(ridge.context, ridge.grid, ridge.state, coverage)
     ridge.state.note_alive([1, 9], 0, 0)
     row = Row(1, Form.FIX, 1, Cell(1, POSITION, TICK_MS, (1, 0)))

@@ -47,7 +47,7 @@ def test_weak_sender_persists_while_few_senders_wait(large_grid):
 
 
 def test_fix_after_missed_reports_goes_before_a_regular_one(ridge):
-    coverage = Coverage(ridge.address, ridge.grid, ridge.state.store)
+    coverage = Coverage(ridge.context, ridge.grid, ridge.state.store)
     selector = RowSelector(ridge.context, ridge.grid, ridge.state, coverage)
     for address, tick in ((1, 19), (9, 1), (1, 20), (9, 20)):
         ridge.state.note_alive([address], 0, 0)
@@ -64,7 +64,7 @@ def test_owner_is_expiring_in_the_second_half_of_the_gone_timeout(ana, unheard_s
 
 
 def queue_message(sender, relay_count):
-    queue = GossipQueue(sender.grid)
+    queue = GossipQueue(sender.address, sender.grid)
     queue.set_peers(set(), relay_count)
     queue.push_record(message := sender.send_message("ben", "text"), 0.7, 0, 0)
     return queue, message

@@ -16,9 +16,9 @@ from cellmesh.protocol.core.presence import GONE_TIMEOUT_US, SHUTDOWN_NOTICE_US
 from cellmesh.protocol.provisioning import Network, NodeKind, RadioSettings
 
 # journal/slot-grid.md and journal/lean-transport.md have the measurements behind these.
-BIG_COUNT = 3
 MIN_REPORT_COUNT = 2
 REPORT_COUNT = 4  # In a round, unless the slots hold too many owners.
+MAX_CYCLE_ROUNDS = 40  # In a longer cycle, one lost report nearly expires its owner's evidence.
 ROUND_REPORT_COUNT = 17  # The turns of a round can spread so many reports.
 REPORT_SIZE_BYTES = 22  # The envelope takes 10; a full row, or a fix with three predecessors, 12.
 WINDOW_SIZE_BYTES = 49  # Holds about nineteen in twenty field messages whole.
@@ -65,9 +65,6 @@ class SlotGrid:
         self.lane_count = min(1 + LANES_PER_RELAY * max(0, relay_count - 2), MAX_LANE_COUNT)
         report_count = round(ROUND_REPORT_COUNT / self.lane_count)
         self.report_count = min(max(report_count, MIN_REPORT_COUNT), REPORT_COUNT)
-        usual_count = self.report_count
-        if self.owner_count > 800:
-            self.report_count = BIG_COUNT
         needed_count = min(len(self.repeaters) / RELAYS_PER_TURN, MAX_COLOUR_COUNT)
         self.colour_count = max(MIN_COLOUR_COUNT, 2 * math.ceil(needed_count / 2))
         # Not in roster order, in which a regular layout would pair neighbours.
@@ -76,9 +73,11 @@ class SlotGrid:
             key: index % self.colour_count for index, key in enumerate(shuffled)
         }
         self._cycle_report_count = max(REPORT_COUNT, math.ceil(self.owner_count / self.lane_count))
-        row_size_bytes = ROW_SIZE_BYTES * self.lane_count * usual_count
+        row_size_bytes = ROW_SIZE_BYTES * self.lane_count * self.report_count
         load_size_bytes = max(row_size_bytes, OWNER_SIZE_BYTES * self.owner_count)
         size_bytes = round(TURN_BASE_SIZE_BYTES + load_size_bytes)
+        min_count = math.ceil(self._cycle_report_count / MAX_CYCLE_ROUNDS)
+        self.report_count = max(self.report_count, min(min_count, REPORT_COUNT))
         usual_turns = (TURN_COUNT, max(MIN_TURN_SIZE_BYTES, size_bytes))
         # With more repeaters than colours, rows cross too many hops for short turns to carry them.
         short_turns = SHORT_TURNS if len(self.repeaters) <= self.colour_count else ()

@@ -245,7 +245,9 @@ class Gossip:
             self._liveness.renewals.peers = self._backbone.list_renewal_peers(now_us)
         self.uplink.confirmations.relay_count = self._offers.relay_count
         margins_db = self._backbone.list_repeater_margins(now_us)
-        self._window.calls.margin_db = self.uplink.reporter.best_margin_db = max(margins_db, default=0)
+        self._window.calls.margin_db = self.uplink.reporter.best_margin_db = max(
+            margins_db, default=0
+        )
         is_dense = len(margins_db) > MAX_SPARSE_COUNT
         self.uplink.reporter.has_many_repeaters = self._liveness.has_many_repeaters = is_dense
         self._peers.is_enabled = is_dense and not self._backbone.is_relay

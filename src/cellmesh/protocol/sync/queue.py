@@ -18,12 +18,11 @@ MIN_PATH_RETRY_COUNT = 2
 URGENT_EXPOSURE = 10.0  # About six rounds of turns. A weak reader gets one turn in four.
 FRONT_EXPOSURE = 0.7  # Below this, no near relay has sent the record, so its spread ends here.
 FRONT_VALUE = 6  # The same for the value of a send.
-LOAD_EXPOSURE = 5.0
-MAX_LOAD_EXPOSURE = 1.0
+# Where messages take more than the usual share of the turns, a send must be worth more.
 USUAL_LOAD = 0.2
+LOAD_EXPOSURE = 5.0  # For each further share,
+MAX_LOAD_EXPOSURE = 1.0  # up to this.
 LOAD_SMOOTHING = 0.2
-KEEP_DELIVERED = 1
-AGE_WEIGHT = 0.0
 FRESH_ROUNDS = 20  # A pushed record that is younger than this goes before the answers.
 
 
@@ -48,6 +47,7 @@ class QueuedItem:
 
     @property
     def missing_exposure(self) -> float:
+        """Each exposure leaves about a third of a send's value."""
         if self.spread is None:
             return self.limit - self.exposure
         return math.log(self.spread.value) if self.spread.value > 1 else 0
@@ -117,7 +117,7 @@ class GossipQueue:
 
     def note_delivery(self, key: Key) -> None:
         """Take a receipt of the message. Other repeaters would request it if it were dropped."""
-        if KEEP_DELIVERED and (item := self._items.get(key)) is not None and item.spread and item.demand <= 0:
+        if (item := self._items.get(key)) is not None and item.spread and item.demand <= 0:
             item.spread.note_delivery()
         else:
             self.remove_item(key)
@@ -206,7 +206,8 @@ class GossipQueue:
             if not (
                 item.demand > 0
                 or item.offset
-                or item.missing_exposure > waited_us / self._ageing_us + load_exposure * bool(item.spread)
+                or item.missing_exposure
+                > waited_us / self._ageing_us + load_exposure * bool(item.spread)
                 or (is_awaiting_relay and waited_us < self._retry_timeout_us)
             ):
                 del self._items[key]
@@ -220,7 +221,7 @@ class GossipQueue:
                 item.is_repeat,
                 isinstance(item.record, Receipt) and self.has_parallel_paths(),
                 not item.is_at_front and self.has_parallel_paths(),
-                -item.missing_exposure + AGE_WEIGHT * max(item.fresh_until_us - now_us, -200e6) / self._ageing_us * (item.spread is not None),
+                -item.missing_exposure,
             )
         )
         other_items.sort(key=lambda item: item.is_repeat)

@@ -78,8 +78,7 @@ MAX_HEADER_COUNT = 8  # With an answer.
 PUSHED_HEADER_SHARE = 0.5  # Of the pushes, for each further header.
 REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pushed records.
 MAX_WHOLE_SHARE = 0.45  # Of a turn. A longer record may be sent in fragments.
-USE_SPREAD = 1
-RECENT_SHARE = 0.5
+RECENT_SUMMARY_SHARE = 0.5  # Of the turns, where readers hear many repeaters.
 IDLE_SUMMARY_COUNT = 4
 PARALLEL_SUMMARY_SCORE = 16  # Among many relays, a summary of this score goes in every turn.
 OWN_RECORD_COUNT = 8  # So many of this node's unacknowledged records are queued at a time.
@@ -209,7 +208,7 @@ class Relay:
             limit = URGENT_EXPOSURE
         has_priority |= is_urgent(record)
         item = queue.push_record(record, limit, created_us, now_us, has_priority)
-        is_estimated = USE_SPREAD and self.coverage.zones and limit > OLD_EXPOSURE and not has_priority
+        is_estimated = self.coverage.zones and limit > OLD_EXPOSURE and not has_priority
         if is_estimated and not isinstance(record, Cell):
             item.spread = create_spread(self._context, store, self.coverage, record)
 
@@ -313,7 +312,7 @@ class Relay:
         if self.queue.has_parallel_paths() and not is_idle:
             min_score = PARALLEL_SUMMARY_SCORE * rng.random()
         topics = self._list_topics(now_us)
-        if RECENT_SHARE == 1 or not self.coverage.zones or rng.random() < RECENT_SHARE:
+        if not self.coverage.zones or rng.random() < RECENT_SUMMARY_SHARE:
             repair.summarizer.add_recent_summary(body, topics, now_us)
         repair.summarizer.add_summaries(body, topics, summary_count, min_score, now_us)
         if rng.random() * (1 + self._relay_count) < (1 if is_idle else 0.25):

@@ -20,10 +20,7 @@ MIN_RETRY_ROW_COUNT = 100  # With fewer in a lap's turns, a captured report may 
 FULL_ROW_GROUP_SIZE = 16  # So many successive owners share the cycle of their full rows.
 FIRST_SET_US = (MAX_AGE_STEPS + 2) * LIVENESS_STEP_US  # In a cold start, most echoes come by then.
 SPREAD_US = 2 * LIVENESS_STEP_US  # Of evidence, to the weakest readers of a large mesh.
-STRICT_OMISSION = 1
-FULL_FIX = 1
-FAR_AGE_STEPS = 0
-NEAR_MARGIN_DB = 10
+NEAR_MARGIN_DB = 10  # Below the strongest repeater's.
 IDLE_TIMEOUT_US = TICK_US + TICK_US // 4  # Without a fix for this long, the client has stopped.
 
 
@@ -39,8 +36,8 @@ class Reporter:
         self._heartbeat_tick_count = round(interval_us / TICK_US + 0.5)
         self._echoed_tick = -1
         self._sent_ticks: deque[int] = deque(maxlen=GONE_TIMEOUT_US // TICK_US)
-        self.best_margin_db = 0.0
-        self._omitted_tick = 7  # Of the newest liveness set that has omitted this owner.
+        self.best_margin_db = 0.0  # Of the repeaters.
+        self._omitted_tick = -1  # Up to this, liveness sets show that frames were lost.
         self.has_many_repeaters = False  # Their turns may have no room for echoes.
         self._propagated_tick = -1  # The same, without the echoes that may not have left this area.
         self._predecessor_reports: dict[int, tuple[Row, int]] = {}
@@ -55,10 +52,6 @@ class Reporter:
         self.unechoed_row: Row | None = None  # The last report.
 
     def start_cycle(self, slot: int) -> None:
-        sent = self.unechoed_row
-        if FULL_FIX and self.has_many_repeaters and sent is not None and sent.form is Form.FULL:
-            # Turns may have no room for echoes, and a full row leaves none for the predecessors.
-            self._is_full_row_due &= self._echoed_tick < sent.tick and FULL_FIX < 2
         # Staggered by address: by each owner's own timer, full rows would coincide.
         phase = self._grid.get_cycle(self._address, slot) + self._address // FULL_ROW_GROUP_SIZE
         self._is_full_row_due |= phase % self._full_row_cycle_count == 0 or self._is_full_row_lost
@@ -145,15 +138,11 @@ class Reporter:
             lag is not None or self._address >= self._grid.owner_count
         ):
             tick, end_tick = item.step * step_tick_count, (mesh_us - self._grid.round_us) // TICK_US
-            # A near relay would have captured the frame, and needs no time to learn of it.
-            if not STRICT_OMISSION or (
-                margin_db > self.best_margin_db - NEAR_MARGIN_DB
-                and any(tick <= each < end_tick for each in self._sent_ticks)
-                and tick > self._echoed_tick
-            ):
-                tick += SAFE_AGE_STEPS * step_tick_count
-            else:
-                tick += FAR_AGE_STEPS * step_tick_count
+            # A distant relay may just not have learnt of a frame that a near one has captured.
+            is_lost = margin_db > self.best_margin_db - NEAR_MARGIN_DB and any(
+                self._echoed_tick < tick <= each < end_tick for each in self._sent_ticks
+            )
+            tick += SAFE_AGE_STEPS * step_tick_count * is_lost
             self._omitted_tick = max(self._omitted_tick, tick)
 
     def note_report(self, rows: tuple[Row, ...], now_us: int) -> None:

@@ -38,7 +38,6 @@ STILL_WEIGHT = 0.35  # The same for an unchanged position, while a reader has ju
 NEIGHBOUR_GAIN = 1.6  # A row beside another costs half as much, so it may go along with that one.
 AGEING_FACTOR = 0.5  # Applies over a cycle, by which time a row is about to be replaced.
 MAX_FIRST_LIFETIME = 2.0  # The most that the age of a position adds to its lag when it is new.
-MAX_STILL_LIFETIME = 1
 REQUESTED_LAG = 0.5
 ECHO_LAG = 0.3  # Of a repeated report. One send takes it to about `DUE_LAG`.
 ECHO_EXPOSURE = 0.3  # The owner has probably heard such a turn too.
@@ -102,7 +101,7 @@ class RowSelector:
                 self._positions[address], self.changed_us = position, now_us
                 fix_lags[address] += min(lifetime, MAX_FIRST_LIFETIME)
             elif not self.is_single_path:
-                fix_lags[address] = fix_lags[address] * growth + STILL_WEIGHT * is_still_weighted * min(lifetime, MAX_STILL_LIFETIME)
+                fix_lags[address] = fix_lags[address] * growth + STILL_WEIGHT * is_still_weighted
             elif is_still_weighted:
                 fix_lags[address] += PATH_STILL_WEIGHT
             else:

@@ -28,7 +28,6 @@ RANGE_SIZE_BITS = 15  # A bound and a hash.
 RANGE_GROWTH = 4  # Of each older range of a summary: a reader seldom lacks an old record.
 MAX_CHANGE_AGE_US = GONE_TIMEOUT_US // 6
 RECENT_AGE_US = 120 * SECOND_US  # Each region has about three summaries of a record by then.
-RECENT_FACTOR = 1
 BLOCK_SIZE = 16
 
 Subject = tuple[int, int]  # Of a summary: the first topic, and the number of topics.
@@ -137,7 +136,7 @@ class Summarizer:
     def _postpone_topics(self, topics: Iterable[int], now_us: int) -> None:
         for topic in self._recent_topics_us.keys() & topics:
             settled_us = self._recent_topics_us[topic][0]
-            interval_us = RECENT_FACTOR * max(self._grid.spread_us, now_us - settled_us)
+            interval_us = max(self._grid.spread_us, now_us - settled_us)
             if now_us >= settled_us:
                 self._recent_topics_us[topic] = (settled_us, now_us + interval_us)
 

@@ -29,7 +29,6 @@ from cellmesh.protocol.wire.frames import (
     TurnUsage,
 )
 
-MAIL_BYPASS = 0
 MAX_TOKEN_COUNT = 3  # One request for each of a radio's usual topics: its own, a crew's and #all.
 MAIL_REQUEST_COUNT = 3  # For one token: one for each topic in a cycle. MAX_MAIL_SHARE bounds them.
 MAX_EXTRA_SHARE = 0.12  # Of the frames in report slots. Each extra frame may destroy a report.
@@ -353,9 +352,10 @@ class Uplink:
         """No request is answered before the parent relays, so its recruitment gets the tokens."""
         if now_us < self._repair.get_due_us() or self._backbone.has_idle_parent(now_us):
             return False
-        # A radio that hears only one congested relay would otherwise never request its mail.
         is_mail = self._has_mail_requests(now_us)
-        return (MAIL_BYPASS and is_mail and not self._is_overloaded) or self.admission.is_admitted(is_mail)
+        # A radio that hears only one congested relay would otherwise never request its mail.
+        is_exempt = is_mail and not (self._is_overloaded or self.reporter.has_many_repeaters)
+        return is_exempt or self.admission.is_admitted(is_mail)
 
     def _is_window_free(self, round_count: int, now_us: int) -> bool:
         return now_us > self._window_row_us + round_count * self._grid.round_us
