@@ -98,6 +98,7 @@ In each row, the node has the same disk, clocks and frames in both runs, and the
 
 The checker cannot know what a node could see, so it still counts the last two in a run. For the gap notice it follows the receptions from the holder's return on, and excuses the notice
 only if none leads to the reader, for at most 120 s. That holds for 6000006, 6000147, 6101263, 6302142 and 6302351, 0.9 to 40 s after a heal. A second reader (a model) accepted the change.
+With it, a reader that gives up at once is found by the third seed. One that ignores every holder in prospect fails 12 of 400 seeds that all have `hide_message`, and none of 150 ordinary ones; the product fails 1 of those 400.
 A notice still counts if a frame of the holder has reached a relay, and that relay's next turn has reached the reader without a word of it. A flag in every frame would decide that, and we did not add one.
 
 ## Not fixed

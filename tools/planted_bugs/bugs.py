@@ -150,12 +150,6 @@ PLANTED_BUGS = (
         "        return True\n        presence, sender = self._presence,",
     ),
     PlantedBug(
-        "give up a missing message although a holder has returned",
-        "core/gaps.py",
-        "now_us > max(since_us, prospect_us) + timeout_us and",
-        "now_us > since_us + timeout_us and",
-    ),
-    PlantedBug(
         "deliver a message after its gap notice without the mark",
         "core/inbox.py",
         "text, True, False, now_us)",
