@@ -78,7 +78,7 @@ A disk with a write that no contact has followed looks the same after a restart 
 | **A receipt for each overwritten write, sent with the cell** | Chosen. Receipts have keys of their own, an acknowledgement and a code. Whoever has a text's successor has the receipt |
 
 The owner no longer raises an undated write to its boot time in advance. It raises it just above each version that arrives without that write's receipt.
-A row has no receipts, so the owner waits for the relay to return the cell as a record. Only boots without a wall clock make receipts for row cells; otherwise every start would send two.
+A row has no receipts, so for a row cell the owner waits 60 s for them. We first waited for a holder to return the cell as a record, but a wiped neighbour had it from a row, and no receipt. Only boots without a wall clock make receipts for row cells; otherwise every start would send two.
 
 Three mistakes on the way. We first put the receipts before each fragment, which left no room in a window, and 3 of 800 statuses never left their radio; a record and its attachments are now split as one.
 The receipts shared the ring of the delivery receipts and evicted those, which the core search found with a ring of 4; each cell now has a ring of three.
@@ -94,9 +94,10 @@ In each row, the node has the same disk, clocks and frames in both runs, and the
 | A whole directory is replaced by a copy | Every node was switched off at the copy | [No disk has a trace of the later write](bug-restored-owner-shows-old-value.md) |
 | A gap notice just after the holder starts, or after a heal | The holder is switched off just before, and never returns | No frame of it has reached the reader through any node, and the other run must not block later messages for ever |
 | Two lost disks, of which one wrote on a clock that no wall clock had set | The two writes in the other order | Both orders leave equal records, and neither disk knew of the other. Only ages could tell, and a holder's restart loses them |
+| A wiped reader reports a shutdown, although its lost disk had heard the owner's next boot, and no other node has | The owner never started again | No disk that it can reach has a trace of that boot |
 | A replay at a node whose clock is behind shows an old value, or too low an age (700325) | The node was wiped at the time of the recording | [Only an answer from each owner to each reader would](bug-replay-shows-old-value.md) |
 
-The checker cannot know what a node could see, so it still counts the last two in a run. For the gap notice it follows the receptions from the holder's return on, and excuses the notice
+The checker cannot know what a node could see, so it still counts the last three in a run. For the gap notice it follows the receptions from the holder's return on, and excuses the notice
 only if none leads to the reader, for at most 120 s. That holds for 6000006, 6000147, 6101263, 6302142 and 6302351, 0.9 to 40 s after a heal. A second reader (a model) accepted the change.
 With it, a reader that gives up at once is found by the third seed. One that ignores every holder in prospect fails 12 of 400 seeds that all have `hide_message`, and none of 150 ordinary ones; the product fails 1 of those 400.
 A notice still counts if a frame of the holder has reached a relay, and that relay's next turn has reached the reader without a word of it. A flag in every frame would decide that, and we did not add one.

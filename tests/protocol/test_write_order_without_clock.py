@@ -2,7 +2,8 @@
 
 import pytest
 
-from cellmesh.protocol.core.records import STATUS
+from cellmesh.protocol.core.records import POSITION, STATUS
+from cellmesh.protocol.core.rows import Form
 
 
 @pytest.fixture(autouse=True)
@@ -51,6 +52,30 @@ def test_receipt_of_an_overwritten_status_outranks_those_of_earlier_disks(ana, b
         assert exchange_statuses(ana, ben) == {f"last {index}"}
         assert exchange_statuses(ana.restart(snapshot), ben) == {f"last {index}"}
     assert len(ben.list_receipts()) == 3
+
+
+@pytest.mark.parametrize("is_overwritten", [False, True])
+def test_restored_position_waits_for_a_receipt_that_no_row_carries(ana, ben, is_overwritten):
+    ben.wall_clock_error_s = 0
+    ben.wipe()
+    if is_overwritten:
+        stored = ana.write_position(45.1)
+        snapshot = ana.take_snapshot()
+    ana.synchronize_clocks(ben)
+    other = ana.write_position(45.2)
+    ben.receive_all(ana)
+    if not is_overwritten:
+        stored = ana.wipe().write_position(45.1)
+        snapshot = ana.take_snapshot()
+    ana.restart(snapshot).synchronize_clocks(ben)
+    for _ in range(2):
+        assert ana.receive_frame(ben, (), [(ana, Form.FIX)])
+        ben.receive_frame(ana, (), [(ana, Form.FIX)])
+        ana.timeline.advance(30)
+    ana.receive_all(ben)
+    ben.receive_all(ana)
+    expected = other if is_overwritten else stored
+    assert ben.view_owner(ana).cells[POSITION].copy.value == expected.value
 
 
 def test_status_on_the_mesh_clock_outranks_a_lost_one_that_arrives_later(ana, ben):

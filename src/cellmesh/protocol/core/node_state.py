@@ -280,7 +280,7 @@ class NodeState:
         for row in rows:
             if row.address == own_address:
                 for cell in filter(None, (row.position, row.telemetry)):
-                    self._owner.merge_cell(cell, now_us, has_attachments=False)
+                    self._owner.merge_cell(cell, now_us)
                 if self.is_ended:
                     self._update_unacknowledged()
         return self.presence.merge_rows(rows, now_us)

@@ -42,6 +42,7 @@ UNSET_WALL_US = 0
 MAX_CLOCK_PAUSE_US = 120 * SECOND_US
 # An adopted version is `last_known` for this time, in which another holder may return a later one.
 ADOPTION_DELAY_US = 75 * SECOND_US
+RECEIPT_TIMEOUT_US = 60 * SECOND_US  # Half of the time in which copies must converge.
 # With older cells, a full row may not fit into a report.
 MAX_ROW_AGES_US = {POSITION: 3_600 * SECOND_US, TELEMETRY: 780 * SECOND_US}
 
@@ -74,6 +75,7 @@ class Owner:
         self._own: dict[int, OwnCell] = {}
         self._boot_writes_us: dict[int, int] = {}  # By kind: the values that this boot wrote.
         self._undated_kinds: set[int] = set()  # The earlier boots' values that nothing dates.
+        self._contested_us: dict[int, int] = {}  # By kind: when a higher version was first heard.
         self.withheld_until_us: dict[int, int] = {}  # By kind: the recently adopted versions.
         self._has_contact = False
         self.is_ended = self.has_lost_disk = False
@@ -138,14 +140,14 @@ class Owner:
         self.is_ended = True
         self.write_cell(END, self._build_end_value(), now_us, min_stamp)
 
-    def merge_cell(self, cell: Cell, now_us: int, has_attachments: bool = True) -> None:
+    def merge_cell(self, cell: Cell, now_us: int) -> None:
         """Take a version of an own cell from another node. A higher one is from a lost disk."""
         kind, own = cell.kind, self._own.get(cell.kind)
         if not is_newer_cell(cell, self.get_cell(kind)):
             return
         self.has_lost_disk = True
         if own and (kind in self._boot_writes_us or self._may_follow(own, cell)):
-            if has_attachments or kind in self._boot_writes_us:
+            if not self._awaits_receipt(kind, own, now_us):
                 self._restamp_cell(kind, cell.stamp + 1)
         else:
             self._undated_kinds.discard(kind)
@@ -242,6 +244,12 @@ class Owner:
         if write and is_overwritten(self._store, self._address, cell.kind, write):
             return False
         return cell.kind in self._undated_kinds or cell.stamp < own.max_stamp
+
+    def _awaits_receipt(self, kind: int, own: OwnCell, now_us: int) -> bool:
+        """Rows have no attachments, so a holder of a later row cell may lack the receipts."""
+        if kind not in ROW_KINDS or kind in self._boot_writes_us or not own.provisional_write:
+            return False
+        return now_us < self._contested_us.setdefault(kind, now_us) + RECEIPT_TIMEOUT_US
 
     def _find_write_time_us(self, kind: int) -> int | None:
         """Return the monotonic time of the write, if its stamp may be from a lagging clock."""
