@@ -22,6 +22,16 @@ def test_canyon_at_a_duty_cycle_of_one_percent_gives_no_false_gone_report(tmp_pa
     assert mesh.finish().summary["false_gone_count"] == 0
 
 
+@pytest.mark.parametrize("seed", range(21, 29))
+def test_cold_start_of_25_limited_hops_gives_no_false_gone_report(tmp_path, seed):
+    scenario = generate_scenario(
+        GeneratorSettings(20, Shape.CANYON, hop_count=25, duration_s=1500, seed=seed)
+    )
+    settings = replace(scenario.settings, radio=RadioConfig(max_duty_cycle=0.01))
+    mesh = Simulation(RunSetup(replace(scenario, settings=settings, events=())), tmp_path)
+    assert mesh.finish().summary["false_gone_count"] == 0
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-burst-drains-slowly.md")
 def test_burst_of_direct_messages_arrives_within_ten_minutes(tmp_path):
     scenario = generate_scenario(GeneratorSettings(56, repeater_count=8, duration_s=3000))
@@ -35,9 +45,6 @@ def test_burst_of_direct_messages_arrives_within_ten_minutes(tmp_path):
     assert mesh.finish().summary["message_delay_s"]["p99"] <= 600
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-limited-group-loses-messages.md"
-)
 def test_limited_group_without_a_repeater_delivers_every_message(tmp_path):
     scenario = generate_scenario(
         GeneratorSettings(30, repeater_count=2, seed=7, warmup_s=600, duration_s=2400)
@@ -58,4 +65,6 @@ def test_limited_group_without_a_repeater_delivers_every_message(tmp_path):
         settings = replace(scenario.settings, seed=seed, radio=RadioConfig(max_duty_cycle=0.01))
         setup = RunSetup(replace(scenario, settings=settings, events=events, messages=messages))
         summary = Simulation(setup, tmp_path / str(seed)).finish().summary
-        assert summary["message_delivery_ratio"] == 1
+        assert (summary["message_delivery_ratio"], summary["false_gone_count"]) == (1, 0), (
+            f"{seed=}"
+        )

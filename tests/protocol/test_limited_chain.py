@@ -6,6 +6,7 @@ from itertools import combinations
 import numpy as np
 import pytest
 
+from cellmesh.protocol.access.backbone import Backbone
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.sync.liveness import Liveness
@@ -106,6 +107,30 @@ def test_turn_that_yields_to_a_message_still_allows_an_urgent_set(ridge, monkeyp
     body = create_turn(now_us := 31 * LIVENESS_STEP_US)
     assert liveness.is_renewal_due(now_us)
     assert liveness.add_exact_set(body, 0, now_us)
+
+
+def test_radio_that_misses_every_turn_gets_evidence_from_a_neighbour(monkeypatch):
+    choose_route = Backbone.choose_route
+
+    def choose_route_without_relaying(backbone, now_us):
+        choose_route(backbone, now_us)
+        backbone.is_relay = backbone._context.is_repeater
+
+    monkeypatch.setattr(Backbone, "choose_route", choose_route_without_relaying)
+    nodes = (
+        Node("ridge", NodeKind.REPEATER, 45.01, -120, 15, 27, ()),
+        Node("ana", NodeKind.HANDHELD, 45, -120, 1.5, 22, ("#all",)),
+        Node("ben", NodeKind.HANDHELD, 45.001, -120, 1.5, 22, ("#all",)),
+        Node("cho", NodeKind.HANDHELD, 45.002, -120, 1.5, 22, ("#all",)),
+    )
+    settings = Settings(duration_s=4000, radio=RadioConfig(max_duty_cycle=0.01))
+    mesh = Simulation(RunSetup(Scenario("shadow", settings, nodes)))
+    mesh.advance(600)
+    for link in (("ridge", "ben"), ("cho", "ben"), ("cho", "ana")):
+        mesh.set_link_blocked(*link, True)
+    for _ in range(100):
+        mesh.advance(30)
+        assert mesh.get_owner("ben", "cho").state is not OwnerState.GONE
 
 
 OPEN_BUG = pytest.mark.xfail(

@@ -141,7 +141,9 @@ def test_notice_reserves_a_window_for_the_last_status(start_mesh, has_last_statu
     bodies = [uplink.build_report(slot, is_extra, radio.now_us).body for is_extra in (False, True)]
     # An end with a text hash may fill a report, and the reservation then has one of its own.
     assert (Reservation in map(type, bodies[0].items)) == has_last_status
-    assert list_cell_kinds(bodies[has_last_status]) == [END]
+    assert list_cell_kinds(bodies[1]) == [END]
+    has_room = bodies[0].count_bits(bodies[1].items[0]) <= bodies[0].free_bits
+    assert list_cell_kinds(bodies[0]) == [END] or (has_last_status and not has_room)
 
 
 def test_windows_of_a_radio_that_hears_no_node_show_its_clock(start_mesh):

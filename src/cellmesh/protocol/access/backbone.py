@@ -90,11 +90,6 @@ class Backbone:
     def has_radio_parent(self) -> bool:
         return self.route is not None and self.route.parent not in (None, *self._grid.repeaters)
 
-    def has_weak_parent(self) -> bool:
-        """Return whether any radio at a good margin would be a better parent."""
-        parent = self.get_parent()
-        return parent is not None and self._compute_link_cost(parent) > RADIO_COST + RECRUIT_COST
-
     def has_one_way_parent(self) -> bool:
         """Return whether this node's frames reach its parent below the sensitivity."""
         return (parent := self.get_parent()) is not None and self._compute_margin_db(parent) < 0
@@ -200,9 +195,9 @@ class Backbone:
             return True
         if parent is None or self.needs_recruitment(now_us):
             return self.needs_recruitment(now_us)
+        is_weak = self._compute_link_cost(parent) > RADIO_COST + RECRUIT_COST
         lap_count = RECRUIT_LAPS if self._is_unheard else LEASE_LAPS  # An offer may have been lost.
-        is_due = now_us > self._advertised_us + lap_count * self._grid.turn_interval_us
-        return is_due and self.has_weak_parent()
+        return is_weak and now_us > self._advertised_us + lap_count * self._grid.turn_interval_us
 
     def needs_recruitment(self, now_us: int) -> bool:
         """Return whether to name a parent that does not relay or soon stops, or to look for one."""

@@ -245,7 +245,9 @@ class Gossip:
             self._liveness.renewals.peers = self._backbone.list_renewal_peers(now_us)
         self.uplink.confirmations.relay_count = self._offers.relay_count
         margins_db = self._backbone.list_repeater_margins(now_us)
-        self._window.calls.margin_db = self.uplink.reporter.best_margin_db = max(margins_db, default=0)
+        self._window.calls.margin_db = self.uplink.reporter.best_margin_db = max(
+            margins_db, default=0
+        )
         is_dense = len(margins_db) > MAX_SPARSE_COUNT
         self.uplink.reporter.has_many_repeaters = self._liveness.has_many_repeaters = is_dense
         self._peers.is_enabled = is_dense and not self._backbone.is_relay
@@ -485,12 +487,8 @@ class Gossip:
         )
 
     def _add_recent_sweep(self, body: FrameBody, reserved_bits: int) -> None:
-        """A weak link loses most of the rare summaries, but some radio hears this filter."""
-        if (
-            self.grid.are_turns_limited
-            and not self._context.is_repeater
-            and (self._backbone.is_root or self._backbone.has_weak_parent())
-        ):
+        """A radio misses many of the rare summaries, but one of its neighbours hears a filter."""
+        if self.grid.are_turns_limited and not self._context.is_repeater:
             self._repair.add_sweep(body, reserved_bits, is_recent=True)
 
     def _find_call_slot(self, first_slot: int) -> int:

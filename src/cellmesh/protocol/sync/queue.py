@@ -112,7 +112,12 @@ class GossipQueue:
 
     def note_delivery(self, key: Key) -> None:
         """Take a receipt of the message. Other repeaters would request it if it were dropped."""
-        if KEEP_DELIVERED and (item := self._items.get(key)) is not None and item.spread and item.demand <= 0:
+        if (
+            KEEP_DELIVERED
+            and (item := self._items.get(key)) is not None
+            and item.spread
+            and item.demand <= 0
+        ):
             item.spread.note_delivery()
         else:
             self.remove_item(key)
@@ -197,7 +202,8 @@ class GossipQueue:
             if not (
                 item.demand > 0
                 or item.offset
-                or item.missing_exposure > waited_us / self._ageing_us / (AGEING_SCALE if item.spread else 1)
+                or item.missing_exposure
+                > waited_us / self._ageing_us / (AGEING_SCALE if item.spread else 1)
                 or (is_awaiting_relay and waited_us < self._retry_timeout_us)
             ):
                 del self._items[key]
@@ -211,7 +217,11 @@ class GossipQueue:
                 item.is_repeat,
                 isinstance(item.record, Receipt) and self.has_parallel_paths(),
                 not item.is_at_front and self.has_parallel_paths(),
-                -item.missing_exposure + AGE_WEIGHT * max(item.fresh_until_us - now_us, -200e6) / self._ageing_us * (item.spread is not None),
+                -item.missing_exposure
+                + AGE_WEIGHT
+                * max(item.fresh_until_us - now_us, -200e6)
+                / self._ageing_us
+                * (item.spread is not None),
             )
         )
         other_items.sort(key=lambda item: item.is_repeat)

@@ -66,11 +66,18 @@ def create_spread(
     context: NodeContext, store: RecordStore, coverage: Coverage, record: Message | Receipt
 ) -> RecordSpread:
     """A reader without a known position is as likely to be in any zone."""
-    positions, recipients = store.cells[POSITION], list_recipients(context.network, record.recipient)
+    positions, recipients = (
+        store.cells[POSITION],
+        list_recipients(context.network, record.recipient),
+    )
     authors, readers = ((record.owner,), recipients)[:: 1 if isinstance(record, Message) else -1]
     points = [complex(*cell.value) for each in readers if (cell := positions[each]) is not None]
     counts = coverage.count_points(points)
     counts += max(len(readers) - len(points), not points) / len(counts)
-    weight = max(1, len(readers)) ** READER_COUNT_EXPONENT if isinstance(record, Message) else RECEIPT_WEIGHT
+    weight = (
+        max(1, len(readers)) ** READER_COUNT_EXPONENT
+        if isinstance(record, Message)
+        else RECEIPT_WEIGHT
+    )
     origin = next((positions[each] for each in authors), None)
     return RecordSpread(coverage, counts * weight / counts.sum(), origin and complex(*origin.value))

@@ -355,7 +355,9 @@ class Uplink:
             return False
         # A radio that hears only one congested relay would otherwise never request its mail.
         is_mail = self._has_mail_requests(now_us)
-        return (MAIL_BYPASS and is_mail and not self._is_overloaded) or self.admission.is_admitted(is_mail)
+        return (MAIL_BYPASS and is_mail and not self._is_overloaded) or self.admission.is_admitted(
+            is_mail
+        )
 
     def _is_window_free(self, round_count: int, now_us: int) -> bool:
         return now_us > self._window_row_us + round_count * self._grid.round_us
