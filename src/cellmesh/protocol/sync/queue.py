@@ -5,6 +5,7 @@ overheard one. A pushed item is due until its exposure reaches a limit. An answe
 has had as much exposure as the request demanded.
 """
 
+import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
