@@ -1,6 +1,7 @@
 """Evidence along a chain of repeaters whose turns a duty cycle limit spaces by two minutes."""
 
 import math
+import random
 from itertools import combinations
 
 import numpy as np
@@ -42,7 +43,7 @@ def test_no_repeater_of_a_limited_chain_is_reported_gone():
 
 @pytest.mark.parametrize(("is_acknowledged", "expected_count"), [(True, 1), (False, 3)])
 def test_renewal_is_repeated_until_a_peer_sends_its_evidence(is_acknowledged, expected_count):
-    renewals, lap_us, sent_count = Renewals(lap_us=1), 1, 0
+    renewals, lap_us, sent_count = Renewals(1, random.Random(1)), 1, 0
     renewals.peers = {1}
     renewals.note_sent_set(np.array([10, 10]), 11, 0)
     renewals.note_heard_set(1, LivenessSet(10, range(2), ()))

@@ -21,7 +21,6 @@ from cellmesh.protocol.sync.offers import SETTLE_ROUNDS, Offers
 from cellmesh.protocol.sync.peers import PeerRepair
 from cellmesh.protocol.sync.reception import RecordReceiver
 from cellmesh.protocol.sync.relay import Relay, create_update
-from cellmesh.protocol.sync.renewals import ANSWER_ROUNDS
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.uplink import Uplink
 from cellmesh.protocol.sync.window import BACKLOG_RECORD_COUNT, Window
@@ -141,8 +140,7 @@ class Gossip:
         if Activity.BORROWED_TURN not in slots and self._may_borrow(now_us):
             slots[Activity.BORROWED_TURN] = grid.find_slot(SlotKind.TURN, first_slot)
         if Activity.RENEWAL not in slots and self._needs_window_renewal(now_us):
-            skip_count = self._context.rng.randrange(ANSWER_ROUNDS)
-            slots[Activity.RENEWAL] = grid.find_slot(SlotKind.WINDOW, first_slot, skip_count)
+            slots[Activity.RENEWAL] = grid.find_slot(SlotKind.WINDOW, first_slot)
         if self._window.calls.has_calls() and Activity.CALL not in slots:
             slots[Activity.CALL] = self._find_call_slot(first_slot)
         if now_us >= self._announcer.window_due_us and Activity.ANNOUNCEMENT not in slots:
@@ -309,7 +307,11 @@ class Gossip:
                 is_advertisement = self._claim_advertisement(slot, row is not None, now_us)
         if self._state.has_lost_disk and not self._state.is_ended:
             self._budget.revoke_initial_balance(now_us)
-        if self._budget.get_balance_us(now_us) < self._compute_min_balance_us(slot, now_us):
+        if activity is Activity.RENEWAL:
+            frame = self._framer.create_frame(slot)
+            if not (self._needs_window_renewal(now_us) and self._add_renewal(frame, slot, now_us)):
+                return
+        elif self._budget.get_balance_us(now_us) < self._compute_min_balance_us(slot, now_us):
             if activity is Activity.TURN and self.relay is not None and grid.are_turns_limited:
                 frame = self._build_liveness_turn(slot, now_us)
         elif activity is Activity.ANNOUNCEMENT:
@@ -321,13 +323,6 @@ class Gossip:
             and self._announcer.claim_turn(self._offers.relay_count, now_us)
         ):
             frame = self._announcer.build_frame(slot, now_us)
-        elif activity is Activity.RENEWAL:
-            frame = self._framer.create_frame(slot)
-            if not (
-                self._needs_window_renewal(now_us)
-                and self._liveness.add_exact_set(frame.body, 0, now_us)
-            ):
-                return
         elif is_advertisement:
             frame = self._build_advertisement(slot, now_us)
         elif is_probe or activity is Activity.CLOCK_TURN:
@@ -611,17 +606,25 @@ class Gossip:
         """Return a short turn for evidence that cannot wait for the airtime of a whole one."""
         if not self._liveness.is_renewal_due(now_us):
             return None
-        backbone, framer, radio = self._backbone, self._framer, self._context.radio
+        backbone, framer = self._backbone, self._framer
         route = backbone.get_advertisement(now_us) if backbone.needs_advertisement(now_us) else None
         frame = framer.create_frame(slot, route is not None or framer.has_lagging_neighbour)
         if route is not None:
             frame.body.add_item(route)
-        balance_us = int(self._budget.get_balance_us(now_us)) - self._budget.notice_reserve_us
-        reserved_bits = 8 * (self.grid.get_size_bytes(slot) - radio.get_max_size_bytes(balance_us))
-        if not self._liveness.add_exact_set(frame.body, reserved_bits, now_us):
+        if not self._add_renewal(frame, slot, now_us):
             return None
         if route is not None:
             backbone.note_advertisement(True, now_us)
-        self._add_recent_sweep(frame.body, reserved_bits)
+        self._add_recent_sweep(frame.body, self._count_unaffordable_bits(slot, now_us))
         self._turns.note_sent_turn(slot)
         return frame
+
+    def _add_renewal(self, frame: OutgoingFrame, slot: int, now_us: int) -> bool:
+        reserved_bits = self._count_unaffordable_bits(slot, now_us)
+        return self._liveness.add_exact_set(frame.body, reserved_bits, now_us)
+
+    def _count_unaffordable_bits(self, slot: int, now_us: int) -> int:
+        """Return by how much the size of `slot` exceeds what the balance pays for."""
+        balance_us = int(self._budget.get_balance_us(now_us)) - self._budget.notice_reserve_us
+        size_bytes = self._context.radio.get_max_size_bytes(balance_us)
+        return 8 * (self.grid.get_size_bytes(slot) - size_bytes)

@@ -84,7 +84,7 @@ class Liveness:
         self.has_parallel_paths = False
         self.risks = ExpiryRisks()
         self._merged_masks: dict[int, int] = {}  # By step: the owners that sets have dated to it.
-        self.renewals = Renewals(self._grid.lap_us)
+        self.renewals = Renewals(self._grid.lap_us, context.rng)
 
     def merge_set(self, item: LivenessSet, now_us: int) -> None:
         masks = self._merged_masks

@@ -8,6 +8,8 @@ A weak link may lose all of those frames. So any node answers a set with stale e
 that misses the turns sends its own set as a request. See journal/limited-airtime.md.
 """
 
+import random
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -21,7 +23,6 @@ RENEWAL_GAIN_STEPS = 4
 MAX_RETRY_COUNT = 2
 RETRY_LAPS = 2  # A peer with airtime has sent its set by then.
 STALE_AGE_STEPS = 8  # A renewal and its retries are lost by then.
-ANSWER_ROUNDS = 12  # The radios that answer draw from so many windows.
 
 Steps = NDArray[np.int64]  # By owner: the step of its evidence, or -1.
 
@@ -43,19 +44,20 @@ def _has_gain(
 
 
 class Renewals:
-    def __init__(self, lap_us: int) -> None:
+    def __init__(self, lap_us: int, rng: random.Random) -> None:
+        self._rng = rng
         self._retry_interval_us = RETRY_LAPS * lap_us
         self._sent_steps: Steps | None = None
         self._heard_steps: dict[int, Steps] = {}  # By repeater: what its sets have had.
         self._retry_us = NEVER_US
         self._retry_count = 0
-        self._stale_senders: set[int] = set()  # Their last sets need an answer.
+        self._answers_us: dict[int, int] = {}  # By sender of a stale set: when to answer it.
         self._request_us = STALE_AGE_STEPS * LIVENESS_STEP_US  # None is sent before this.
         self.peers: set[int] = set()
 
     def is_due(self, steps: Steps, frame_step: int, now_us: int) -> bool:
         if (
-            self._stale_senders
+            self._is_answer_due(now_us)
             or self._sent_steps is None
             or _has_gain(steps, self._sent_steps, frame_step)
         ):
@@ -67,8 +69,8 @@ class Renewals:
 
     def is_window_due(self, heard_us: list[int], now_us: int) -> bool:
         """Return whether a radio that does not relay has an answer or a request to send."""
-        if self._stale_senders or now_us < self._request_us:
-            return bool(self._stale_senders)
+        if (is_answer_due := self._is_answer_due(now_us)) or now_us < self._request_us:
+            return is_answer_due
         stale_us = now_us - STALE_AGE_STEPS * LIVENESS_STEP_US
         # The timeout of an owner without evidence starts at the boot.
         return now_us < GONE_TIMEOUT_US or any(
@@ -83,21 +85,22 @@ class Renewals:
         min_step = item.step - min(now_us, GONE_TIMEOUT_US) // LIVENESS_STEP_US + 1
         known_steps = _list_steps(item).clip(min=min_step)
         if _has_gain(steps, known_steps, item.step + 1, STALE_AGE_STEPS):
-            self._stale_senders.add(origin.sender)
+            self._answers_us.setdefault(origin.sender, now_us + self._draw_delay_us())
         else:
-            self._stale_senders.discard(origin.sender)
+            self._answers_us.pop(origin.sender, None)
         if origin.is_turn:
             self._request_us = max(self._request_us, now_us + RENEWAL_GAIN_STEPS * LIVENESS_STEP_US)
 
     def note_sent_set(self, steps: Steps, frame_step: int, now_us: int) -> None:
-        self._stale_senders.clear()
+        self._answers_us.clear()
         self._request_us = max(self._request_us, now_us + LIVENESS_STEP_US)
         if self._sent_steps is None:  # Readers count from their boot if they have no evidence.
             self._sent_steps = np.full(MAX_NODE_COUNT, frame_step - RENEWAL_AGE_STEPS)
         is_first = _has_gain(steps, self._sent_steps, frame_step)
         self._retry_count = 0 if is_first else self._retry_count + 1
         has_retry = self._retry_count < MAX_RETRY_COUNT
-        self._retry_us = now_us + self._retry_interval_us if has_retry else NEVER_US
+        interval_us = self._retry_interval_us + self._draw_delay_us()
+        self._retry_us = now_us + interval_us if has_retry else NEVER_US
         sent_steps = self._sent_steps[: len(steps)]
         sent_steps[:] = np.where(steps < 0, sent_steps, np.minimum(steps, frame_step - 1))
 
@@ -107,3 +110,10 @@ class Renewals:
             self._heard_steps[sender] = np.full(MAX_NODE_COUNT, item.step + 1 - RENEWAL_AGE_STEPS)
         steps = _list_steps(item)
         self._heard_steps[sender] = np.where(steps < 0, self._heard_steps[sender], steps)
+
+    def _is_answer_due(self, now_us: int) -> bool:
+        return any(each <= now_us for each in self._answers_us.values())
+
+    def _draw_delay_us(self) -> int:
+        """Nodes that react to one frame would otherwise collide in every attempt."""
+        return self._rng.randrange(2 * self._retry_interval_us)
