@@ -43,12 +43,12 @@ def test_no_repeater_of_a_limited_chain_is_reported_gone():
 
 @pytest.mark.parametrize(("is_acknowledged", "expected_count"), [(True, 1), (False, 3)])
 def test_renewal_is_repeated_until_a_peer_sends_its_evidence(is_acknowledged, expected_count):
-    renewals, lap_us, sent_count = Renewals(1, random.Random(1)), 1, 0
+    renewals, sent_count = Renewals(lap_us=2, rng=random.Random(1)), 0
     renewals.peers = {1}
     renewals.note_sent_set(np.array([10, 10]), 11, 0)
     renewals.note_heard_set(1, LivenessSet(10, range(2), ()))
     steps = np.array([16, 10])
-    for now_us in range(100, 120, lap_us):
+    for now_us in range(100, 120):
         if renewals.is_due(steps, 17, now_us):
             renewals.note_sent_set(steps, 17, now_us)
             sent_count += 1

@@ -21,7 +21,7 @@ from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, FrameOrigin, Livenes
 RENEWAL_AGE_STEPS = 6
 RENEWAL_GAIN_STEPS = 4
 MAX_RETRY_COUNT = 2
-RETRY_LAPS = 2  # A peer with airtime has sent its set by then.
+MAX_DELAY_LAPS = 2  # Of an answer, or of a retry after the lap in which a peer sends its set.
 STALE_AGE_STEPS = 8  # A renewal and its retries are lost by then.
 
 Steps = NDArray[np.int64]  # By owner: the step of its evidence, or -1.
@@ -46,7 +46,7 @@ def _has_gain(
 class Renewals:
     def __init__(self, lap_us: int, rng: random.Random) -> None:
         self._rng = rng
-        self._retry_interval_us = RETRY_LAPS * lap_us
+        self._lap_us = lap_us
         self._sent_steps: Steps | None = None
         self._heard_steps: dict[int, Steps] = {}  # By repeater: what its sets have had.
         self._retry_us = NEVER_US
@@ -99,7 +99,7 @@ class Renewals:
         is_first = _has_gain(steps, self._sent_steps, frame_step)
         self._retry_count = 0 if is_first else self._retry_count + 1
         has_retry = self._retry_count < MAX_RETRY_COUNT
-        interval_us = self._retry_interval_us + self._draw_delay_us()
+        interval_us = self._lap_us + self._draw_delay_us()
         self._retry_us = now_us + interval_us if has_retry else NEVER_US
         sent_steps = self._sent_steps[: len(steps)]
         sent_steps[:] = np.where(steps < 0, sent_steps, np.minimum(steps, frame_step - 1))
@@ -116,4 +116,4 @@ class Renewals:
 
     def _draw_delay_us(self) -> int:
         """Nodes that react to one frame would otherwise collide in every attempt."""
-        return self._rng.randrange(2 * self._retry_interval_us)
+        return self._rng.randrange(MAX_DELAY_LAPS * self._lap_us)
