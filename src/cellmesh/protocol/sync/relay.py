@@ -231,7 +231,9 @@ class Relay:
                 self.queue.request_record(record, 1, now_us)
 
     def add_urgent_records(self, body: FrameBody, now_us: int) -> None:
+        """They go by exposure alone: in a round robin of owners, a call would yield to all."""
         items = [item for item in chain(*self.queue.list_due_items(now_us)) if item.is_urgent]
+        items.sort(key=lambda item: item.exposure)
         self._add_items(body, items, 0)
 
     def fill_turn(self, body: FrameBody, slot: int, has_spare_airtime: bool, now_us: int) -> None:
