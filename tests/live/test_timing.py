@@ -51,6 +51,17 @@ def test_late_request_is_placed_at_its_timestamp(channel):
     assert scheduler.counts == TransmissionCounts(on_time=1)
 
 
+def test_late_sender_of_a_slot_is_placed_exactly_until_the_first_frame_ends(channel):
+    scheduler, results = channel
+    now_us = 1_000_000 + FRAME_DURATION_US - 1
+    scheduler.handle_message(1_000_000, Transmit(1, 1_000_000, PAYLOAD, 22))
+    scheduler.resolve_results(now_us)
+    scheduler.handle_message(now_us, Transmit(3, 1_000_000, PAYLOAD, 22))
+    scheduler.resolve_results(2_000_000)
+    assert scheduler.counts == TransmissionCounts(on_time=2)
+    assert not any(result.rssi_dbm_by_receiver.keys() & {1, 3} for result in results)
+
+
 def test_request_behind_resolved_time_is_shifted_or_dropped(channel):
     scheduler, results = channel
     scheduler.handle_message(1_000_000, SenseCarrier(2, 1_000_000))

@@ -7,7 +7,7 @@ from cellmesh.client.model import TransmissionCounts
 from cellmesh.live.router import Router
 
 WINDOW_S = 10  # Real time.
-MAX_LATE_SHARE = 0.2  # Of the transmissions. An idle machine with 1,000 nodes shifts up to 8%.
+MAX_LATE_SHARE = 0.2  # Of the transmissions. An idle machine shifts up to 5%.
 MAX_STALLED_SHARE = 0.1  # Of the running nodes.
 MIN_LATE_COUNT = 3  # A small mesh has only a few transmissions in a window.
 WARNING_WINDOW_COUNT = 2  # One stall, such as a frozen process, affects only one window.

@@ -19,6 +19,7 @@ from cellmesh.analysis.history.recorder import ChunkSink, NodeRecorder, create_p
 from cellmesh.protocol.provisioning import Provisioning
 from cellmesh.protocol.sharing import clear_shared_results
 from cellmesh.simulation.batched_store import BatchedStore
+from cellmesh.simulation.core_assignment import CoreAssigner, is_assignment_useful
 from cellmesh.simulation.forking import (
     count_usable_cores,
     describe_exit_status,
@@ -37,6 +38,7 @@ DATABASES_DIRECTORY_NAME = "nodes"
 DEFAULT_NODE_TIMEOUT_S = 60.0
 # With fewer, cores idle until the scheduler refills them, and then too many nodes are due at once.
 GRANTS_PER_CORE = 1.25
+GRANTS_PER_ASSIGNED_CORE = 1.45
 # (node, wake_us, reaction_delay_us) of a report without radio requests, which nearly all are. The
 # nodes write these to one pipe, atomically, so the scheduler reads many in one system call.
 SHORT_REPORT_STRUCT = struct.Struct("=Hqq")
@@ -114,6 +116,7 @@ class ProcessPool:
         self._running_nodes: dict[int, None] = {}  # Oldest grant first.
         self.concurrency = int((count_usable_cores() - 1) * GRANTS_PER_CORE)
         self.process_ids: dict[int, int] = {}
+        self._core_assigner: CoreAssigner | None = None
         self._heap_filler = fill_heap_gaps()
         self._selector = selectors.DefaultSelector()
         read_descriptor, write_descriptor = os.pipe()
@@ -128,6 +131,12 @@ class ProcessPool:
         except BaseException:
             self._release_nodes()
             raise
+
+    def enable_core_assignment(self) -> None:
+        """For `run_nodes` only. In `run_round`, the core with the most work would delay all."""
+        if is_assignment_useful(len(self.process_ids)):
+            self.concurrency = int((count_usable_cores() - 1) * GRANTS_PER_ASSIGNED_CORE)
+            self._core_assigner = CoreAssigner(self.process_ids)
 
     def run_nodes(self, nodes: list[int], grants: list[Grant]) -> Iterator[tuple[int, Report]]:
         self._send_grants(nodes, grants)
@@ -178,6 +187,8 @@ class ProcessPool:
 
     def _send_grants(self, nodes: list[int], grants: list[Grant]) -> None:
         for node, grant in zip(nodes, grants, strict=True):
+            if self._core_assigner:
+                self._core_assigner.assign_core(node)
             try:
                 _send_message(self._streams[node], grant)
             except OSError as error:
@@ -193,7 +204,7 @@ class ProcessPool:
                 continue
             data = os.read(key.fd, SHORT_REPORT_STRUCT.size * len(self._running_nodes))
             for node, wake_us, reaction_delay_us in SHORT_REPORT_STRUCT.iter_unpack(data):
-                del self._running_nodes[node]
+                self._end_grant(node)
                 yield node, Report(wake_us, reaction_delay_us, [])
 
     def _receive_long_report(self, node: int) -> Report:
@@ -204,8 +215,13 @@ class ProcessPool:
             raise self._drop_node(node, error) from error
         if isinstance(reply, str):
             raise SimulationError(f"node {self._names[node]!r} failed: {reply}")
-        del self._running_nodes[node]
+        self._end_grant(node)
         return reply
+
+    def _end_grant(self, node: int) -> None:
+        del self._running_nodes[node]
+        if self._core_assigner:
+            self._core_assigner.release_core(node)
 
     def _wait_for_exit(self, node: int, deadline_s: float) -> SimulationError | None:
         stream = self._streams[node]
@@ -232,6 +248,8 @@ class ProcessPool:
         return os.waitstatus_to_exitcode(os.waitpid(self.process_ids.pop(node), 0)[1])
 
     def _release_nodes(self) -> None:
+        if self._core_assigner:
+            self._core_assigner.close()
         kill_processes(self.process_ids.values())
         self.process_ids.clear()
         for file in (self._selector, self._report_reader, self._report_writer):

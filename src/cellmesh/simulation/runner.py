@@ -211,6 +211,8 @@ def _open_process_pool(
             settings, provisionings[::machine_count], output_directory, mode.node_timeout_s
         )
         stack.push(partial(_close_nodes, local_pool))
+        if not hosts:
+            local_pool.enable_core_assignment()
         for host in hosts:
             host.receive_reports()
         yield DistributedPool(local_pool, hosts) if hosts else local_pool

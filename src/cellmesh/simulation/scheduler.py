@@ -291,7 +291,7 @@ class Scheduler:
         has_work = self._has_receptions | (self._wake_us < self._lock_horizons_us)
         has_work[list(self._running_nodes)] = False
         nodes = has_work.nonzero()[0]
-        early_nodes: list[int] = nodes[self._wake_us[nodes].argsort(kind="stable")].tolist()
+        early_nodes: list[int] = nodes[self._wake_us[nodes].argsort()].tolist()
         return early_nodes
 
     def _create_grants(self, nodes: list[int], horizon_us: int) -> list[Grant]:
