@@ -117,6 +117,46 @@ def test_wait_for_a_heard_sender_does_not_use_up_the_wait_for_a_returned_holder(
     assert ben.deliver_records(missing) == ["a", "b"]
 
 
+def test_reader_waits_for_a_holder_that_returns_from_a_short_absence(ana, ben, cho, ridge):
+    missing, blocked = send_two_messages(ana, ben)
+    ben.synchronize_clocks(cho)
+    ben.wait_with_relay(ridge, GAP_TIMEOUT_S, [cho])
+    ben.merge_records(blocked)
+    assert ben.wait_with_relay(ridge, ben.grid.catch_up_us // SECOND_US - 30) == []
+    assert ben.wait_with_relay(ridge, 60, [cho]) == []
+    assert ben.deliver_records(missing) == ["a", "b"]
+
+
+def test_returned_holder_gets_a_catch_up_time_even_if_the_gap_timeout_is_shorter(
+    ana, ben, cho, ridge
+):
+    ben.gap_timeout_us = 60 * SECOND_US
+    ben.restart().wait_with_relay(ridge, GAP_TIMEOUT_S)
+    ben.merge_records(send_two_messages(ana, ben)[1])
+    ben.synchronize_clocks(cho)
+    assert ben.wait_with_relay(ridge, 120) == []
+    assert ben.wait_with_relay(ridge, 60) == EXPECTED_GAP
+
+
+@pytest.mark.parametrize(("age_s", "expected"), [(1, EXPECTED_GAP), (HOUR_S, [])])
+def test_reader_waits_while_fragments_of_an_old_record_arrive(ana, ben, ridge, age_s, expected):
+    ben.merge_records(send_two_messages(ana, ben)[1])
+    entries = []
+    for _ in range(GAP_TIMEOUT_S // 60):
+        ben.state.note_fragment(ben.now_us - age_s * SECOND_US, ben.now_us)
+        entries += ben.wait_with_relay(ridge, 60)
+    assert entries == expected
+
+
+def test_reader_gives_up_on_a_walk_ins_identity_only_if_a_relay_lacks_it(dee, ben, ridge):
+    assert ben.deliver_records(dee.send_message("ben", "call me")) == []
+    for _ in range(HOUR_S // 10):
+        ben.timeline.advance(10)
+        ben.synchronize_clocks(ridge)
+    assert ben.take_inbox_entries() == []
+    assert ben.wait_with_relay(ridge, 20) == ["gap 1-1"]
+
+
 def test_isolated_relay_does_not_give_up_on_its_own_request(ana, ben, timeline):
     ben.synchronize_clocks(ana)
     ben.merge_records(send_two_messages(ana, ben)[1])

@@ -12,10 +12,11 @@ import numpy as np
 
 from cellmesh.analysis.history.reading import NULL, Event, History
 from cellmesh.analysis.history.schema import EventType, MessageKey
-from cellmesh.analysis.intervals import NEVER_US, Integers, IntervalSet
+from cellmesh.analysis.intervals import NEVER_US, SECOND_US, Integers, IntervalSet
 from cellmesh.analysis.truth.roster import RosterHistory
 
 RING_SIZE = 128
+MIN_DUE_US = 120 * SECOND_US  # No delivery is counted if a roster change cancels it this soon.
 
 
 @dataclass(eq=False, slots=True)
@@ -39,6 +40,8 @@ class Message:
     is_urgent: bool = False
     needs_confirmation: bool = False
     confirmed_us: dict[int, int] = field(default_factory=dict)  # When the sender first knew.
+    # By reader: when the sender's revocation, or a change of channels, ended an open delivery.
+    cancelled_us: dict[int, int] = field(default_factory=dict)
 
     @property
     def is_refused(self) -> bool:
@@ -98,7 +101,6 @@ class _Disk:
     newest_orders: dict[int, int] = field(default_factory=dict)  # In the inbox, by sender.
     noticed_us: dict[Message, int] = field(default_factory=dict)
     resets: list[ResetNotice] = field(default_factory=list)
-    known_own_messages: int = 0
 
     def copy(self) -> "_Disk":
         return _Disk(*(copy.copy(getattr(self, each.name)) for each in fields(self)))
@@ -118,8 +120,8 @@ class MessageLedger:
         self.resets: defaultdict[tuple[int, int], list[ResetNotice]] = defaultdict(list)
         self.by_session: defaultdict[tuple[int, int], list[Message]] = defaultdict(list)
         self._read_sends(history)
+        self._read_known_predecessors(history)
         disk_events = history.iterate_events(
-            EventType.MESSAGE_SENT,
             EventType.MESSAGE_SYNCED,
             EventType.MESSAGE_EVICTED,
             EventType.MESSAGE_DELIVERED,
@@ -140,7 +142,7 @@ class MessageLedger:
                 message.acknowledged_us = min(message.acknowledged_us, event.time_us)
         self._read_confirmations(history)
         for message in self.messages if roster.requests else ():
-            self._remove_former_readers(message)
+            self._cancel_deliveries(message)
         for sender, messages in groupby(self.messages, attrgetter("sender")):
             accepted = [message for message in messages if not message.is_refused]
             # A message that waits for its recipient's key has no body to store, but fills the ring.
@@ -181,20 +183,18 @@ class MessageLedger:
 
     def was_off_channel(self, message: Message, node: int, end_us: int) -> bool:
         """Return whether the roster had `node` off the channel at some time since the send."""
-        return False in self._roster.list_memberships(
-            node, message.recipient, message.sent_us, end_us
-        )
+        leave_us = self._roster.find_leave_us(node, message.recipient, message.sent_us)
+        return leave_us < NEVER_US and leave_us <= end_us
 
-    def _remove_former_readers(self, message: Message) -> None:
-        """A revocation of the sender, or a change of channels, ends an outstanding delivery."""
-        is_revoked = message.sender in self._roster.revoked_us
-        former_readers = [
-            node
-            for node in message.readers.tolist()
-            if message.get_resolved_us(node) == NEVER_US
-            and node not in message.confirmed_us
-            and (is_revoked or self.was_off_channel(message, node, NEVER_US))
-        ]
+    def _cancel_deliveries(self, message: Message) -> None:
+        revoked_us = self._roster.revoked_us.get(message.sender, NEVER_US)
+        for node in message.readers.tolist():
+            if message.get_resolved_us(node) == NEVER_US and node not in message.confirmed_us:
+                leave_us = self._roster.find_leave_us(node, message.recipient, message.sent_us)
+                if (cancelled_us := min(revoked_us, leave_us)) < NEVER_US:
+                    message.cancelled_us[node] = cancelled_us
+        due_us = message.sent_us + MIN_DUE_US
+        former_readers = [node for node, each in message.cancelled_us.items() if each < due_us]
         message.readers = np.setdiff1d(message.readers, np.array(former_readers, np.int64))
 
     def _list_members(self, provisioned: list[int], channel: str, time_us: int) -> Integers:
@@ -225,6 +225,29 @@ class MessageLedger:
             if (last.knows_message(message) and first.number - 1 <= last_number)
             or (is_continued and message.number <= min(first.number - 1, last_number))
         ]
+
+    def _read_known_predecessors(self, history: History) -> None:
+        """The range of a gap notice depends on them, so this precedes the replay of any reader."""
+        events = history.iterate_events(
+            EventType.MESSAGE_SENT,
+            EventType.MESSAGE_SYNCED,
+            EventType.WIPE,
+            EventType.SNAPSHOT,
+            EventType.RESTORE,
+        )
+        for node, node_events in groupby(events, attrgetter("node")):
+            known_mask = snapshot_mask = 0
+            for event in node_events:
+                message = self.find_message(event) if event.owner == node else None
+                match event.type:
+                    case EventType.MESSAGE_SENT if message:
+                        message.known_predecessors = known_mask
+                    case EventType.MESSAGE_SYNCED if message:
+                        known_mask |= message.known_predecessors | 1 << message.order
+                    case EventType.SNAPSHOT:
+                        snapshot_mask = known_mask
+                    case EventType.WIPE | EventType.RESTORE:
+                        known_mask = snapshot_mask if event.type is EventType.RESTORE else 0
 
     def _read_confirmations(self, history: History) -> None:
         for event in history.iterate_events(
@@ -294,13 +317,8 @@ class _DiskReplay:
                 if message and event.type is EventType.MESSAGE_SYNCED:
                     self._disk.records[event.key] = message
                     self._hold_message(message, event.time_us)
-                    if message.sender == self._node:
-                        known = message.known_predecessors | 1 << message.order
-                        self._disk.known_own_messages |= known
             case EventType.MESSAGE_DELIVERED if message:
                 self._deliver_message(message, event)
-            case EventType.MESSAGE_SENT if message:
-                message.known_predecessors = self._disk.known_own_messages
             case EventType.GAP_NOTICED:
                 for missed in self._ledger.list_noticed_messages(event):
                     if missed not in self._disk.inbox:

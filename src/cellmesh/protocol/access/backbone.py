@@ -29,6 +29,7 @@ MAX_INTERFERENCE_DB = 12  # A link that is still good then does not fail for its
 INTERFERENCE_DECAY = 0.98  # In each review. It halves in two leases.
 FULL_POWER_MARGIN_DB = 22  # Half of any further margin is given up,
 MAX_BACKOFF_DB = 12  # up to this.
+RENEWAL_MARGIN_DB = 4  # Fading of 3 dB loses a tenth of the frames, so few retries are needless.
 BOOT_LAPS = 5  # An empty bucket has paid for two short turns and a whole one by then.
 LEASE_LAPS = 12  # Until a recruited radio announces its resignation: one root timeout.
 BACKLOG_LEASE_LAPS = 3  # The same for a radio that relays only for its own backlog.
@@ -48,6 +49,7 @@ class Backbone:
         self._roots_learned_us: dict[int, int] = {}  # By rank.
         self._recruited_us = DISTANT_PAST_US
         self._named_us = DISTANT_PAST_US  # When a radio last named this node as its parent.
+        self._child_us = DISTANT_PAST_US  # The same for any node but a root, which needs no route.
         self._is_root = False
         self._advertised_route: Route | None = None
         self._advertised_us = DISTANT_PAST_US
@@ -87,6 +89,11 @@ class Backbone:
 
     def has_radio_parent(self) -> bool:
         return self.route is not None and self.route.parent not in (None, *self._grid.repeaters)
+
+    def has_weak_parent(self) -> bool:
+        """Return whether any radio at a good margin would be a better parent."""
+        parent = self.get_parent()
+        return parent is not None and self._compute_link_cost(parent) > RADIO_COST + RECRUIT_COST
 
     def has_one_way_parent(self) -> bool:
         """Return whether this node's frames reach its parent below the sensitivity."""
@@ -129,10 +136,25 @@ class Backbone:
             or (is_sparse and relay.route and self._compute_link_cost(relay) == HOP_COST)
         }
 
+    def list_renewal_peers(self, now_us: int) -> set[int]:
+        """Under a duty cycle limit, the tree takes longer to form than evidence to expire."""
+        relays = self._neighbours.list_relays(now_us)
+        near = {key for key, each in relays.items() if each.margin_db > RENEWAL_MARGIN_DB}
+        return near | self.list_peers(now_us)
+
     def has_dependent_radio(self, now_us: int) -> bool:
         """Return whether this radio relays for another, which the repeaters do not reach."""
         lease_us = (LEASE_LAPS + RESIGNATION_LAPS) * self._grid.turn_interval_us
         return not self._context.is_repeater and now_us < self._named_us + lease_us
+
+    def is_leaf(self, now_us: int, lap_count: int = LEASE_LAPS + RESIGNATION_LAPS) -> bool:
+        """Return whether this radio's parent is a repeater, and it has had no child for so long."""
+        return (
+            not self._context.is_repeater
+            and self.route is not None
+            and self.route.parent in self._grid.initial_colours
+            and now_us >= self._child_us + lap_count * self._grid.turn_interval_us
+        )
 
     def renew_lease(self, now_us: int) -> None:
         """Relay for a backlog. It needs no time to find another parent, so the lease is short."""
@@ -143,6 +165,10 @@ class Backbone:
         is_expired = now_us > self._recruited_us + LEASE_LAPS * self._grid.turn_interval_us
         return is_expired and not (self._context.is_repeater or self._is_root)
 
+    def needs_children(self, now_us: int) -> bool:
+        """Return whether this radio stops, or repeats nothing, unless a child names it soon."""
+        return self.is_resigning(now_us) or self.is_leaf(now_us, LEASE_LAPS)
+
     def note_route(self, sender: int, neighbour: Neighbour, route: Route, now_us: int) -> bool:
         """Return whether the route has to be chosen again at once."""
         previous, neighbour.route = neighbour.route, route
@@ -151,6 +177,8 @@ class Backbone:
             self._root_ticks[route.root_rank] = (route.root_tick, now_us)
         if route.parent == self._context.address:
             self._recruited_us = now_us
+            if route.cost:
+                self._child_us = now_us
             if sender not in self._grid.repeaters:
                 self._named_us = now_us
             return not self.is_relay
@@ -172,9 +200,9 @@ class Backbone:
             return True
         if parent is None or self.needs_recruitment(now_us):
             return self.needs_recruitment(now_us)
-        is_weak = self._compute_link_cost(parent) > RADIO_COST + RECRUIT_COST
         lap_count = RECRUIT_LAPS if self._is_unheard else LEASE_LAPS  # An offer may have been lost.
-        return is_weak and now_us > self._advertised_us + lap_count * self._grid.turn_interval_us
+        is_due = now_us > self._advertised_us + lap_count * self._grid.turn_interval_us
+        return is_due and self.has_weak_parent()
 
     def needs_recruitment(self, now_us: int) -> bool:
         """Return whether to name a parent that does not relay or soon stops, or to look for one."""
@@ -185,7 +213,7 @@ class Backbone:
             and (
                 parent is None
                 or not self._is_relaying(parent, now_us)
-                or (parent.usage is not None and parent.usage.is_resigning)
+                or (parent.usage is not None and parent.usage.is_resigning and not self._is_root)
             )
         )
 

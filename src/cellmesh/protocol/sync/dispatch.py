@@ -23,6 +23,7 @@ from cellmesh.protocol.sync.uplink import Uplink
 from cellmesh.protocol.wire.frames import (
     LIVENESS_STEP_US,
     Acknowledgement,
+    CallMarker,
     Confirmations,
     Congestion,
     Filter,
@@ -67,6 +68,9 @@ class FrameDispatcher:
     needs_review: bool = False  # A route calls for a new choice of the parent.
 
     def receive_items(self, frame: Frame, margin_db: float, now_us: int) -> None:
+        if frame.items and type(frame.items[0]) is CallMarker:
+            self._receive_calls(frame, now_us)
+            return
         reception = self._note_sender(frame, margin_db, now_us)
         # Any item may complete a shutdown notice from an earlier boot of the sender.
         sent_us = self._grid.get_start_us(frame.slot) - self._state.clock.offset_us
@@ -95,12 +99,23 @@ class FrameDispatcher:
             elif isinstance(item, MissingMessages):
                 self._uplink.note_request(frame.slot, now_us)
                 self._repair.receive_request(item, reception, now_us)
-            elif not isinstance(item, Congestion | PeerMarker):
+            elif not isinstance(item, Congestion | PeerMarker | CallMarker):
                 self._receive_beacon_item(item, frame, margin_db, now_us)
         if frame.origin.is_turn and self.relay is not None:
             self.relay.note_heard_turn(frame, reception.exposure)
         if not frame.origin.is_turn and self.is_sparse_relay():
             self._answer_hidden_relay(frame, now_us)
+
+    def _receive_calls(self, frame: Frame, now_us: int) -> None:
+        """A call frame's slot says nothing of its sender's role. A repeater's is an echo."""
+        sender = frame.origin.sender
+        sent_us = self._grid.get_start_us(frame.slot) - self._state.clock.offset_us
+        self._state.note_alive((sender,), sent_us, now_us)
+        origin = frame.origin._replace(is_turn=sender in self._grid.initial_colours)
+        reception = Reception(origin, 0, 0 if self.relay is None or origin.is_turn else 1)
+        for item in frame.items:
+            if isinstance(item, Update):
+                self._records.receive_update(item, reception, now_us)
 
     def _note_sender(self, frame: Frame, margin_db: float, now_us: int) -> Reception:
         neighbours, origin, sender = self._neighbours, frame.origin, frame.origin.sender
@@ -115,6 +130,7 @@ class FrameDispatcher:
             if self.relay is not None:
                 self._borrower.note_heard_turn(frame.slot)
             self._turns.note_heard_turn(frame.slot, sender)
+            self._uplink.window.calls.note_turn()
             if self._is_local_turn(sender):
                 self._uplink.voucher.note_neighbour(sender)
             else:
@@ -156,12 +172,13 @@ class FrameDispatcher:
             if self.relay is not None:
                 self.relay.rows.note_rows(rows, (), 0, now_us)
         self._liveness.merge_set(item, now_us)
-        if self._grid.are_turns_limited and frame.origin.sender in self._grid.initial_colours:
-            self._liveness.renewals.note_heard_set(frame.origin.sender, item)
+        if self._grid.are_turns_limited:
+            self._liveness.note_limited_set(frame.origin, item, now_us)
         if frame.origin.is_turn:
             if not (is_local := self._is_local_turn(frame.origin.sender)):
                 uplink.voucher.note_set(item)
-            uplink.reporter.note_set(item, is_local)
+            margin_db = self._neighbours[frame.origin.sender].margin_db
+            uplink.reporter.note_set(item, is_local, margin_db, frame.origin.time_us)
 
     def _receive_reservation(self, address: int, frame: Frame, now_us: int) -> None:
         if frame.origin.is_turn:
@@ -199,7 +216,9 @@ class FrameDispatcher:
         """Send the own claim in a window if the sender is a relay whose turns are not heard."""
         is_probe_or_claim = not frame.items or TurnUsage in map(type, frame.items)
         if is_probe_or_claim and frame.origin.sender not in self._neighbours.list_relays(now_us):
-            usage = self._turns.build_usage(frame.slot, self._backbone.is_resigning(now_us), now_us)
+            usage = self._turns.build_usage(
+                frame.slot, self._backbone.needs_children(now_us), now_us
+            )
             self._uplink.announce_usage(usage, now_us)
 
     def _receive_rows(

@@ -16,6 +16,7 @@ from cellmesh.protocol.wire.frames import (
     FINGERPRINT_BITS,
     SENDER_CHECK_BITS,
     Acknowledgement,
+    CallMarker,
     Claim,
     Confirmations,
     Congestion,
@@ -66,6 +67,7 @@ PURPOSES: dict[type, Purpose] = {
     Confirmations: Purpose.MESSAGES,
     Congestion: Purpose.SCHEDULING,
     PeerMarker: Purpose.REPAIR,
+    CallMarker: Purpose.MESSAGES,
 }
 ITEM_TYPES = tuple(PURPOSES)
 AGE_UNIT_US = 4 * SECOND_US  # Times are rounded down to multiples, so hops add no further error.
@@ -111,7 +113,7 @@ def _create_context(origin: FrameOrigin, age_code: int, previous: Item | None) -
 def _write_update(
     writer: BitWriter, network: Network, item: Update, origin: FrameOrigin, previous: Item | None
 ) -> None:
-    content, created_us = item
+    content, created_us, _ = item
     age = max(0, origin.time_us // AGE_UNIT_US - created_us // AGE_UNIT_US)
     writer.write_unsigned(age_code := 0 if created_us < 0 else age + 1, 2)
     if isinstance(content, Fragment):
@@ -199,7 +201,7 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
         elif item_type is Reservation:
             address = reader.read_bits(ADDRESS_BITS) if origin.is_turn else origin.sender
             items.append(Reservation(address))
-        elif item_type in (Congestion, PeerMarker):
+        elif item_type in (Congestion, PeerMarker, CallMarker):
             items.append(item_type())
         elif item_type is Confirmations:
             items.append(read_confirmations(reader, origin))
@@ -252,12 +254,16 @@ class FrameBody:
     def _encode_item(self, item: Item, max_size_bits: int) -> tuple[BitWriter, type, int]:
         writer, origin, telemetry_bits = BitWriter(), self.origin, 0
         item_type = type(item.content if isinstance(item, Update) else item)
+        previous = self.items[-1] if self.items else None
+        for record in item.attachments if isinstance(item, Update) else ():
+            previous = Update(record, DISTANT_PAST_US)
+            _write_type(writer, type(record))
+            _write_update(writer, self._network, previous, origin, None)
         _write_type(writer, item_type)
         match item:
             case Rows():
                 telemetry_bits = write_rows(writer, item, origin, max_size_bits)
             case Update():
-                previous = self.items[-1] if self.items else None
                 _write_update(writer, self._network, item, origin, previous)
             case Acknowledgement():
                 writer.write_bits(item.fingerprint, FINGERPRINT_BITS)

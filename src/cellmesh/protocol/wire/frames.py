@@ -37,6 +37,7 @@ class Fragment(NamedTuple):
 class Update(NamedTuple):
     content: Record | Fragment
     created_us: int  # A lower bound; negative if unknown.
+    attachments: tuple[Record, ...] = ()  # They precede `content`, as updates of their own.
 
 
 class Acknowledgement(NamedTuple):
@@ -68,6 +69,11 @@ class Congestion:
 @dataclass(frozen=True)
 class PeerMarker:
     """The first item of a frame at low power, whose requests are only for the radios nearby."""
+
+
+@dataclass(frozen=True)
+class CallMarker:
+    """The first item of a frame with urgent records, which any node may send in any slot."""
 
 
 class Summary(NamedTuple):
@@ -147,6 +153,7 @@ Item = (
     | Reservation
     | Congestion
     | PeerMarker
+    | CallMarker
     | Summary
     | Filter
     | MissingMessages
