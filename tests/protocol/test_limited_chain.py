@@ -1,11 +1,13 @@
 """Evidence along a chain of repeaters whose turns a duty cycle limit spaces by two minutes."""
 
 import math
+import random
 from itertools import combinations
 
 import numpy as np
 import pytest
 
+from cellmesh.protocol.access.backbone import Backbone
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.sync.liveness import Liveness
@@ -41,12 +43,12 @@ def test_no_repeater_of_a_limited_chain_is_reported_gone():
 
 @pytest.mark.parametrize(("is_acknowledged", "expected_count"), [(True, 1), (False, 3)])
 def test_renewal_is_repeated_until_a_peer_sends_its_evidence(is_acknowledged, expected_count):
-    renewals, lap_us, sent_count = Renewals(lap_us=1), 1, 0
+    renewals, sent_count = Renewals(lap_us=2, rng=random.Random(1)), 0
     renewals.peers = {1}
     renewals.note_sent_set(np.array([10, 10]), 11, 0)
     renewals.note_heard_set(1, LivenessSet(10, range(2), ()))
     steps = np.array([16, 10])
-    for now_us in range(100, 120, lap_us):
+    for now_us in range(100, 120):
         if renewals.is_due(steps, 17, now_us):
             renewals.note_sent_set(steps, 17, now_us)
             sent_count += 1
@@ -106,6 +108,30 @@ def test_turn_that_yields_to_a_message_still_allows_an_urgent_set(ridge, monkeyp
     body = create_turn(now_us := 31 * LIVENESS_STEP_US)
     assert liveness.is_renewal_due(now_us)
     assert liveness.add_exact_set(body, 0, now_us)
+
+
+def test_radio_that_misses_every_turn_gets_evidence_from_a_neighbour(monkeypatch):
+    choose_route = Backbone.choose_route
+
+    def choose_route_without_relaying(backbone, now_us):
+        choose_route(backbone, now_us)
+        backbone.is_relay = backbone._context.is_repeater
+
+    monkeypatch.setattr(Backbone, "choose_route", choose_route_without_relaying)
+    nodes = (
+        Node("ridge", NodeKind.REPEATER, 45.01, -120, 15, 27, ()),
+        Node("ana", NodeKind.HANDHELD, 45, -120, 1.5, 22, ("#all",)),
+        Node("ben", NodeKind.HANDHELD, 45.001, -120, 1.5, 22, ("#all",)),
+        Node("cho", NodeKind.HANDHELD, 45.002, -120, 1.5, 22, ("#all",)),
+    )
+    settings = Settings(duration_s=4000, radio=RadioConfig(max_duty_cycle=0.01))
+    mesh = Simulation(RunSetup(Scenario("shadow", settings, nodes)))
+    mesh.advance(600)
+    for link in (("ridge", "ben"), ("cho", "ben"), ("cho", "ana")):
+        mesh.set_link_blocked(*link, True)
+    for _ in range(100):
+        mesh.advance(30)
+        assert mesh.get_owner("ben", "cho").state is not OwnerState.GONE
 
 
 OPEN_BUG = pytest.mark.xfail(

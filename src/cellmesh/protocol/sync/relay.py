@@ -79,8 +79,7 @@ MAX_HEADER_COUNT = 8  # With an answer.
 PUSHED_HEADER_SHARE = 0.5  # Of the pushes, for each further header.
 REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pushed records.
 MAX_WHOLE_SHARE = 0.45  # Of a turn. A longer record may be sent in fragments.
-USE_SPREAD = 1
-RECENT_SHARE = 0.5
+RECENT_SUMMARY_SHARE = 0.5  # Of the turns, where readers hear many repeaters.
 IDLE_SUMMARY_COUNT = 4
 PARALLEL_SUMMARY_SCORE = 16  # Among many relays, a summary of this score goes in every turn.
 OWN_RECORD_COUNT = 8  # So many of this node's unacknowledged records are queued at a time.
@@ -201,9 +200,9 @@ class Relay:
             self._end_repeats_us[record] = created_us + END_REPEAT_INTERVAL_US
         if created_us < now_us - FRESH_ROUNDS * self._grid.round_us:
             # If this relay was running when it was made, its readers probably lack it too.
-            is_late_bulletin = is_bulletin(record) and created_us > now_us - GONE_TIMEOUT_US
-            late_limit = limit if is_late_bulletin and queue.has_parallel_paths() else TRANSIT_EXPOSURE
-            limit = late_limit if created_us > self._start_us else OLD_EXPOSURE
+            is_needed = is_bulletin(record) and created_us > now_us - GONE_TIMEOUT_US
+            limit = limit if is_needed and queue.has_parallel_paths() else TRANSIT_EXPOSURE
+            limit = limit if created_us > self._start_us else OLD_EXPOSURE
         elif is_urgent(record):
             for each in list_predecessors(store, record, now_us):
                 queue.push_record(each, URGENT_EXPOSURE, now_us, now_us, has_priority=True)
@@ -213,7 +212,7 @@ class Relay:
             limit = URGENT_EXPOSURE
         has_priority |= is_urgent(record)
         item = queue.push_record(record, limit, created_us, now_us, has_priority)
-        is_estimated = USE_SPREAD and self.coverage.zones and limit > OLD_EXPOSURE and not has_priority
+        is_estimated = self.coverage.zones and limit > OLD_EXPOSURE and not has_priority
         if is_estimated and not isinstance(record, Cell):
             item.spread = create_spread(self._context, store, self.coverage, record)
 
@@ -244,13 +243,13 @@ class Relay:
     def add_bulletins(self, body: FrameBody, now_us: int) -> None:
         """Among many relays, add the pushed ones that fit whole, least exposed first."""
         (budget := self._bulletin_budget).start_turn()
-        if not (self.queue.has_parallel_paths() and any(map(is_bulletin, self.queue.list_records()))):
+        queue = self.queue
+        if not (queue.has_parallel_paths() and any(map(is_bulletin, queue.list_records()))):
             return
-        items = chain(*self.queue.list_due_items(now_us))
-        items = (each for each in items if is_bulletin(each.record) and each.limit > OLD_EXPOSURE)
+        items = [x for x in chain(*queue.list_due_items(now_us)) if is_bulletin(x.record)]
         for item in sorted(items, key=lambda item: item.exposure):
             size_bits = body.count_bits(create_update(self._state, item.record))
-            if size_bits <= min(body.free_bits, budget.balance_bits):
+            if item.limit > OLD_EXPOSURE and size_bits <= min(body.free_bits, budget.balance_bits):
                 self._add_items(body, [item], 0)
                 budget.balance_bits -= size_bits
 
@@ -333,7 +332,7 @@ class Relay:
         if self.queue.has_parallel_paths() and not is_idle:
             min_score = PARALLEL_SUMMARY_SCORE * rng.random()
         topics = self._list_topics(now_us)
-        if RECENT_SHARE == 1 or not self.coverage.zones or rng.random() < RECENT_SHARE:
+        if not self.coverage.zones or rng.random() < RECENT_SUMMARY_SHARE:
             repair.summarizer.add_recent_summary(body, topics, now_us)
         repair.summarizer.add_summaries(body, topics, summary_count, min_score, now_us)
         if rng.random() * (1 + self._relay_count) < (1 if is_idle else 0.25):
