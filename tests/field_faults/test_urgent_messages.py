@@ -1,13 +1,19 @@
-"""A call for help overtakes a storm of routine messages."""
+"""Calls for help, orders and places in a storm of routine messages."""
 
+import math
 from dataclasses import replace
 
 import pytest
 
+from cellmesh.node.writes import PlaceWrite
+from cellmesh.protocol.access.slots import get_slot_grid
+from cellmesh.protocol.places import MAX_VERTEX_COUNT, PlaceValue, quantize_points
+from cellmesh.protocol.values import PLACE_KINDS
 from cellmesh.scenario.generator import GeneratorSettings, generate_scenario
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from tests.support.inbox import read_texts
+from tests.support.valley import generate_valley, list_nodes, start_valley
 
 REPEATER_COUNT = 8
 READER, CALLER = REPEATER_COUNT, REPEATER_COUNT + 25
@@ -44,3 +50,40 @@ def test_neighbours_carry_an_urgent_message_that_no_repeater_receives(tmp_path):
         mesh.set_link_blocked(CALLER, receiver, True)
     mesh.send_message(CALLER, reader, "MAYDAY", urgent=True)
     mesh.wait_until(lambda: "MAYDAY" in read_texts(mesh, reader), 45)
+
+
+def test_calls_without_end_leave_most_windows_to_routine_messages():
+    mesh = start_valley(replace(generate_valley(20, 2, duration_s=2400), messages=()))
+    *callers, sender, reader = list_nodes(mesh, is_repeater=False)[:8]
+    recipient, delays_s = mesh.setup.scenario.nodes[reader].name, []
+    for index in range(60):
+        mesh.send_message(callers[index % len(callers)], recipient, f"MAYDAY {index}", urgent=True)
+        mesh.send_message(sender, recipient, f"routine {index}")
+        mesh.advance(12)
+        texts = read_texts(mesh, reader)
+        delays_s.append(12 * (index + 1 - sum(text.startswith("routine") for text in texts)))
+    assert max(delays_s[40:]) <= 60
+
+
+def test_two_orders_are_confirmed_in_the_same_cycle():
+    mesh = start_valley(replace(generate_valley(120, 4), messages=()), settling_time_s=300)
+    senders = list_nodes(mesh, is_repeater=False)[:2]
+    orders = [mesh.send_message(each, "#all", "Pull back", confirm=True) for each in senders]
+    mesh.advance(1.5 * get_slot_grid(mesh.provisionings[0].network).cycle_us / 1e6)
+    for order in orders:
+        assert len(mesh.get_node(order.sender).get_confirmation(order).confirmed) >= 100
+
+
+def test_longest_polygon_overtakes_a_storm(tmp_path):
+    mesh, _ = start_storm(tmp_path, 1)
+    caller = mesh.setup.scenario.nodes[CALLER]
+    angles = (math.tau * index / MAX_VERTEX_COUNT for index in range(MAX_VERTEX_COUNT))
+    points = [
+        (caller.latitude + math.sin(x) / 200, caller.longitude + math.cos(x) / 200) for x in angles
+    ]
+    place = PlaceValue(1, "perimeter", "Ridge fire", "", quantize_points(points))
+    mesh.write_cell(CALLER, PlaceWrite(0, place))
+    mesh.advance(45)
+    radios = list_nodes(mesh, is_repeater=False)
+    holders = [each for each in radios if PLACE_KINDS[0] in mesh.get_owner(each, CALLER).cells]
+    assert len(holders) >= 0.9 * len(radios)

@@ -36,6 +36,7 @@ BLOCK_SIZE = 8  # A turn has all known members of a block of addresses, which le
 FULL_PRIORITY_COUNT = 12  # So many second-hand members are worth a message's id in every turn.
 MAX_REQUEST_INTERVAL_US = GONE_TIMEOUT_US // 3
 FRESH_AGE_US = 2 * MAX_REQUEST_INTERVAL_US
+MIN_FRESHNESS = 0.4  # So much of its share still holds a message's id and a few blocks.
 EAGER_REPORT_COUNT = 2  # Later attempts leave ever more reports to the rows.
 JOINT_COUNT = 4  # One report confirms any of its sender's so many newest messages.
 CANDIDATE_COUNT = 6  # A receiver may have newer ones. It tries 57 sets, so 1 in 2^34 is mistaken.
@@ -163,8 +164,9 @@ class ConfirmationExchange:
         self._update_progress(now_us)
         if not self._progress:
             return
-        due_count = sum(each.due_mask > 0 for each in self._progress.values())
-        share = min(TURN_SHARE * max(1, due_count), MAX_TURN_SHARE)
+        due_keys = [key for key, each in self._progress.items() if each.due_mask]
+        weight = sum(max(self._compute_freshness(x, now_us), MIN_FRESHNESS) for x in due_keys)
+        share = min(TURN_SHARE * (weight or 1), MAX_TURN_SHARE)
         rng, reserved_bits = self._context.rng, int(body.free_bits * (1 - share))
         is_sparse = self.relay_count < MAX_SPARSE_COUNT
         for key, progress in rng.sample(list(self._progress.items()), len(self._progress)):
@@ -196,18 +198,20 @@ class ConfirmationExchange:
         return min(skip_count, 1) if self.relay_count < MAX_SPARSE_COUNT else skip_count**2
 
     def _draw_request(self, key: MessageId, now_us: int) -> bool:
-        """All neighbours hear the answer, so a few requests serve many relays.
-
-        Among many, they also get rarer with the message's age, unless its sender has made one.
-        """
-        progress, weight = self._progress[key], float(self.relay_count)
+        """All neighbours hear the answer, so a few requests serve many relays."""
+        progress = self._progress[key]
         is_requested, progress.is_requested = progress.is_requested, False
+        weight = 2 if is_requested else self._compute_freshness(key, now_us)
+        draw = self._context.rng.random() * self.relay_count
+        return key.sender == self._context.address or draw <= weight * MAX_SPARSE_COUNT / 2
+
+    def _compute_freshness(self, key: MessageId, now_us: int) -> float:
+        """Return 1, or among many relays less for an old message, whose air the rows need."""
         message = self._state.store.get_record(key)
-        if self.relay_count >= MAX_SPARSE_COUNT and message is not None:
-            age_us = now_us + self._state.clock.offset_us - message.stamp * MILLISECOND_US
-            weight = weight / 2 if is_requested else weight * max(1, age_us / FRESH_AGE_US) ** 2
-        draw = self._context.rng.random() * weight
-        return key.sender == self._context.address or draw <= MAX_SPARSE_COUNT / 2
+        if self.relay_count < MAX_SPARSE_COUNT or message is None:
+            return 1
+        age_us = now_us + self._state.clock.offset_us - message.stamp * MILLISECOND_US
+        return (FRESH_AGE_US / max(FRESH_AGE_US, age_us)) ** 2
 
     def _list_unechoed(self, progress: _Progress, now_us: int) -> list[int]:
         addresses = [each for each, due_us in progress.echoes_due_us.items() if due_us <= now_us]

@@ -125,6 +125,7 @@ class FrameDispatcher:
             neighbour = neighbours.note_frame(sender, margin_db, now_us)
             if now_us > self.turn_us + ABSENCE_LAPS * self._grid.turn_interval_us:
                 self._uplink.window.backoff.reset_probability()
+                self._uplink.window.calls.note_return()
             if now_us > self.turn_us + self._grid.catch_up_us:
                 self._repair.returned_us = now_us
             neighbour.turn_us = self.turn_us = now_us

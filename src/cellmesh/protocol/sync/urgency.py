@@ -82,6 +82,8 @@ class UrgentCalls:
         self._reserved_until_us = self._repaid_us = DISTANT_PAST_US
         self.margin_db = 0.0  # Of this radio's best link to a repeater.
         self.attempt_count = 0  # In windows, since the last echo of an own record.
+        for record in filter(is_urgent, state.unacknowledged.values()):
+            self._add_call(record, 0)
 
     def has_calls(self) -> bool:
         return bool(self._calls)
@@ -112,6 +114,12 @@ class UrgentCalls:
             record in list_predecessors(store, each.record, now_us) for each in self._calls.values()
         ):
             self._add_call(record, now_us)
+
+    def note_return(self) -> None:
+        """Take the first turn after a long time without one, in which the attempts were futile."""
+        self.attempt_count = 0
+        for call in self._calls.values():
+            call.send_count = 0
 
     def note_turn(self) -> None:
         """Call this before `note_copy` takes the turn's records."""
