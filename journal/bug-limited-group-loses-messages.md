@@ -1,4 +1,4 @@
-# At a duty cycle limit of 0.01, a group without a repeater leaves messages undelivered (open)
+# At a duty cycle limit of 0.01, a group without a repeater leaves messages undelivered
 
 **Found by** an independent tester (a model) of the fixes.
 
@@ -18,4 +18,6 @@ under such a limit a crew seldom advertises. `test_radio_without_spare_airtime_d
 **Traced since.** Radios spent their whole balance on reports, so a recruited one had no airtime for a turn. With [airtime by priority](limited-airtime.md), 2 of the
 16 seeds of the test leave about 1% of the deliveries out; those two are not traced.
 
-**Test.** `test_limited_group_without_a_repeater_delivers_every_message`, an expected failure.
+**The rest** was two radios behind links that lose most frames, and [is fixed](limited-airtime.md#weak-links-and-the-cold-start).
+
+**Test.** `test_limited_group_without_a_repeater_delivers_every_message`.

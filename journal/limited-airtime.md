@@ -58,3 +58,57 @@ At 0.01: runs with false gone reports, and the deliveries made by the end. The f
 
 **Failed.** Waiting for radios' sets too: they seldom have the airtime, so 88 of 91 such retries were needless, and the line delivered 11 of 18. Retrying only from an age of 7 or 8 minutes left 34 reports at the cold start; from 9 left none, but the line delivered 16 of 30.
 Renewing from 7 minutes instead of 6 left reports in all four variants.
+
+## Weak links and the cold start
+
+**Causes,** from traces of every frame at 0.01.
+
+- Two radios of the group of twelve have only links near 0 dB. They missed the relays' few turns, and repair needed three more frames over such a link, each minutes later.
+- Radios retried on the time scale of rounds, although an echo took minutes. Every radio that overheard a record joined in, and emptied its bucket.
+- Relays repeated each message in a window, mostly all in the same one, and then had no airtime for a turn.
+- In a cold start of 25 hops, the first renewal began after 6 minutes and had no retries: its peers came from the tree, and were updated only in whole turns.
+
+**Decision.** The channel is idle and only the relays lack airtime, so the other radios do more. A radio's turn has a filter of its eight newest records, and holders
+offer at the first filter. Any node answers a set with evidence of 8 minutes, after a random delay, and a radio that hears no turn sends its set as a request.
+Retries double their intervals, another radio's send postpones an offer, and relays use no windows for messages. A newly heard owner starts a renewal at once, and it is
+retried after one to three laps for every repeater above 4 dB.
+
+The group of twelve, seeds 1 to 24. Each row adds to the first unless it says otherwise.
+
+| Change | Runs with a missing delivery | With false gone reports | Position p95 (s) |
+|---|---|---|---|
+| None | 9 | 1 | 599 |
+| No window forwarding, paced retries, postponed offers | 7 | 1 | 336 |
+| Those, offers at once, and a filter from roots and radios with a weak parent | 2 | 1 | 404 |
+| Those, with answers and requests for sets (seeds 1 to 32) | 1 | 0 | 420 |
+| **Those, with a filter from every radio** (seeds 1 to 32) | 1 | 0 | 617 |
+| Short turns with only mail, alone | 11 | 0 | 1,209 |
+| Short turns with all of the above, and retries in them | 0 | 0 | 1,432 |
+
+The filter from every radio has the same count here, but the narrower rule failed on 2 of seeds 1 to 16 with the next transport, and this on none. Short turns for mail
+starve the rows, so they were not kept. Cold starts of 25 hops, in which some repeater's evidence of another reached 900 s:
+
+| Change | Seeds 21 to 44 | 21 to 68 | 69 to 116, which chose nothing |
+|---|---|---|---|
+| None | 7 | | 7 |
+| A new owner starts a renewal | 3 | | |
+| That, and retries for near repeaters | 1 | | |
+| Those, with retries after 2 to 6 laps | 1 | 1 | |
+| **Those, with retries after 1 to 3 laps** | 0 | 0 | 0; the oldest was 827 s |
+
+No gain: withholding mail in the first 15 minutes (1 of 48), and a higher priority for a message that a peer has not passed on (96% of the line's deliveries, against 97%).
+Random turns in place of colours helped the cold start, but the line then delivered 78%. Meshes that chose nothing, before and after:
+
+| Mesh | Delivered | Median run's message p50 (s) | Position p95 (s) |
+|---|---|---|---|
+| Valleys of 40, seeds 4 to 6 | 97%, 100% | 10, 5 | 2,528, 2,076 |
+| Twelve radios without a repeater, seeds 5 to 10 | 99%, 100% | 22, 5 | 1,035, 385 |
+| Two other groups, 8 seeds each | 100%, 100% | 3 to 4, 3 | 205 to 222, 114 to 138 |
+| Line of 8, seeds 1 to 9 | 96%, 98% | 462, 804 | 4,233, 4,244 |
+| Canyon of 25 hops, seeds 11 to 16 | 56%, 54% | | 3,759, 3,766 |
+
+## Open
+
+The line got slower, and the canyon is beyond its capacity: sets take 50 to 90% of its repeaters' airtime. A relay sends about 15 in 700 s, where one sweep up and
+down the tree in each 4 minutes would take 6. That needs a stable tree, which the canyon did not have after 40 minutes. The margin to a false gone report
+at 25 hops is about a minute, so a deeper chain will have some.

@@ -36,4 +36,4 @@ relay for minutes, each requests every message, and the repeaters keep one turn 
 | A radio that hears a repeater and has no child wants only its own mail | 966 to 1,637 |
 | That, and it repeats nothing from a repeater's turn | 655 to 1,028; convergence 258 s, never and 501 s |
 
-The last is the lead to follow. It is not in the product, because it changes every small mesh, and was not tested on canyons and chains.
+The last is the lead to follow. It is not in the product, because it changes every small mesh, and was not tested on canyons and chains. It later became the rule for [leaves](leaf-relays.md).

@@ -134,15 +134,8 @@ def test_radio_that_misses_every_turn_gets_evidence_from_a_neighbour(monkeypatch
         assert mesh.get_owner("ben", "cho").state is not OwnerState.GONE
 
 
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/limited-airtime.md"
-)
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("seed", [pytest.param(1, marks=OPEN_BUG), 2, 3])
-def test_long_messages_cross_eight_limited_repeaters(tmp_path, seed):
-    """Each repeater has four radios."""
+def run_line_of_eight(output_directory, seed):
+    """Return the summary of six long messages from end to end. Each repeater has four radios."""
     groups = [*range(8), *(index // 4 for index in range(32))]
     nodes = tuple(
         Node(f"repeater-{index}", NodeKind.REPEATER, 45 + index / 1000, -120, 15, 27, ())
@@ -161,7 +154,17 @@ def test_long_messages_cross_eight_limited_repeaters(tmp_path, seed):
     messages = tuple(Message(time_s, 8, "radio-39", text) for time_s in range(1500, 3300, 300))
     settings = Settings(warmup_s=1400, duration_s=4500, radio=RadioConfig(max_duty_cycle=0.01))
     scenario = Scenario("line", settings, nodes, links=links, messages=messages).replace_seed(seed)
-    summary = Simulation(RunSetup(scenario), tmp_path).finish().summary
-    if summary["false_gone_count"]:  # `OPEN_BUG` does not expect this.
-        pytest.fail(f"{summary['false_gone_count']=}")
-    assert summary["completed_delivery_count"] == 6
+    return Simulation(RunSetup(scenario), output_directory).finish().summary
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_long_messages_cross_eight_limited_repeaters(tmp_path, seed):
+    summary = run_line_of_eight(tmp_path, seed)
+    assert (summary["false_gone_count"], summary["completed_delivery_count"]) == (0, 6)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/limited-airtime.md")
+def test_long_messages_cross_eight_limited_repeaters_in_five_minutes(tmp_path):
+    assert run_line_of_eight(tmp_path, 1)["message_delay_s"]["p50"] <= 300
