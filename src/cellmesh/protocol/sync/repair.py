@@ -305,8 +305,29 @@ class Repair:
             ]
             if not pending or compute_range_hash(digest ^ compute_digest(pending), salt) != value:
                 differences.append(Difference(start, end, digest))
+        if topic >= 0 and not self.is_relay and self._offers.relay_count >= MAX_SPARSE_COUNT:
+            differences = self._narrow_differences(item, differences)
         if differences or not self.is_relay:  # A relay may still differ from a third one.
             self._set_differences(topic, item.bounds[-1], item.bounds[0], differences, now_us)
+
+    def _narrow_differences(self, item: Summary, found: list[Difference]) -> list[Difference]:
+        """Return `found`, with what earlier summaries add to it.
+
+        Among many relays a request waits for minutes, and the range of new records moves on.
+        """
+        topic, first, last = item.topics[0], item.bounds[-1], item.bounds[0]
+        for start, end, digest, request_count in self._differences.get(topic, []):
+            is_unchanged = compute_digest(self.index.list_entries(topic, start, end)) == digest
+            if not (is_unchanged and start < last and end > first):
+                continue
+            overlaps = [each for each in found if each.start < end and each.end > start]
+            if start < first and not overlaps:
+                digest = compute_digest(self.index.list_entries(topic, start, first))
+                found.append(Difference(start, first, digest, request_count))
+            elif overlaps and sum(each.end - each.start for each in overlaps) > end - start:
+                found = [each for each in found if each not in overlaps]
+                found.append(Difference(start, end, digest, request_count))
+        return found
 
     def _is_premature(self, topic: int, now_us: int) -> bool:
         """Return whether differences in `topic` would recur, or would only be apparent.

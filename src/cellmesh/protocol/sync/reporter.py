@@ -20,6 +20,8 @@ MIN_RETRY_ROW_COUNT = 100  # With fewer in a lap's turns, a captured report may 
 FULL_ROW_GROUP_SIZE = 16  # So many successive owners share the cycle of their full rows.
 FIRST_SET_US = (MAX_AGE_STEPS + 2) * LIVENESS_STEP_US  # In a cold start, most echoes come by then.
 SPREAD_US = 2 * LIVENESS_STEP_US  # Of evidence, to the weakest readers of a large mesh.
+MIN_ECHO_ROW_COUNT = 12  # In a turn. With fewer, most captured reports get no echo.
+ROW_COUNT_SMOOTHING = 0.05
 NEAR_MARGIN_DB = 10  # Below the strongest repeater's.
 IDLE_TIMEOUT_US = TICK_US + TICK_US // 4  # Without a fix for this long, the client has stopped.
 
@@ -46,6 +48,7 @@ class Reporter:
         self._is_full_row_due = False
         self._is_full_row_lost = False  # Then the next cycle has another, once.
         self._relayed_row_count = 0  # Of any owner's rows with cells, in the turns since an echo.
+        self._turn_row_count = 0.0  # The mean of the last turns that had any.
         self._cycle_row_count = 0  # The same, since the last report.
         self._partial_echo_count = 0  # Successive reports whose telemetry no echo had.
         self.fix_us = 0  # When the client last wrote a position, changed or not.
@@ -62,6 +65,7 @@ class Reporter:
             self._sent_ticks.append(tick)
 
     def note_relayed_rows(self, row_count: int) -> None:
+        self._turn_row_count += ROW_COUNT_SMOOTHING * (row_count - self._turn_row_count)
         self._relayed_row_count += row_count
         self._cycle_row_count += row_count
 
@@ -139,8 +143,10 @@ class Reporter:
         ):
             tick, end_tick = item.step * step_tick_count, (mesh_us - self._grid.round_us) // TICK_US
             # A distant relay may just not have learnt of a frame that a near one has captured.
-            is_lost = margin_db > self.best_margin_db - NEAR_MARGIN_DB and any(
-                self._echoed_tick < tick <= each < end_tick for each in self._sent_ticks
+            is_lost = (
+                self._turn_row_count > MIN_ECHO_ROW_COUNT
+                or margin_db > self.best_margin_db - NEAR_MARGIN_DB
+                and any(self._echoed_tick < tick <= each < end_tick for each in self._sent_ticks)
             )
             tick += SAFE_AGE_STEPS * step_tick_count * is_lost
             self._omitted_tick = max(self._omitted_tick, tick)
