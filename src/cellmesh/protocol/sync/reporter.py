@@ -143,9 +143,8 @@ class Reporter:
         ):
             tick, end_tick = item.step * step_tick_count, (mesh_us - self._grid.round_us) // TICK_US
             # A distant relay may just not have learnt of a frame that a near one has captured.
-            is_lost = (
-                self._turn_row_count > MIN_ECHO_ROW_COUNT
-                or margin_db > self.best_margin_db - NEAR_MARGIN_DB
+            is_lost = self._turn_row_count > MIN_ECHO_ROW_COUNT or (
+                margin_db > self.best_margin_db - NEAR_MARGIN_DB
                 and any(self._echoed_tick < tick <= each < end_tick for each in self._sent_ticks)
             )
             tick += SAFE_AGE_STEPS * step_tick_count * is_lost
