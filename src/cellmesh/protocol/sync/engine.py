@@ -12,6 +12,7 @@ from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT, TurnScheduler
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import SITE
+from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.sync.announcements import KeyAnnouncer
 from cellmesh.protocol.sync.bulletins import BulletinUplink
 from cellmesh.protocol.sync.dispatch import ABSENCE_LAPS, FrameDispatcher
@@ -33,6 +34,7 @@ from cellmesh.protocol.wire.frames import (
     PeerMarker,
     Reservation,
     Route,
+    Rows,
 )
 
 MAX_LISTEN_LAPS = 4  # For a clock, by a node that receives frames which it cannot open.
@@ -597,6 +599,9 @@ class Gossip:
         relay.add_bulletins(body, now_us)
         self.uplink.confirmations.fill_turn(body, now_us)
         self._add_recent_sweep(body, 0)
+        if not (relay.queue.has_parallel_paths() or self.uplink.reporter.has_echoed_row()):
+            # Until its first row, a booted relay is `catching_up`, and its repair fills the turns.
+            body.add_item(Rows((self._state.get_row(self._context.address, Form.FULL, now_us),)))
         relay.fill_turn(body, slot, may_repeat, now_us)
         relay.note_sent_turn(body, slot)
         if Reservation in map(type, body.items):  # This relay must listen in that window.

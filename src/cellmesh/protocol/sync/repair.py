@@ -393,7 +393,8 @@ class Repair:
             return
         self._awaited_topics.add(sender)
         max_interval_us = (
-            grid.gap_timeout_us // 4 - grid.lap_us * body.origin.is_turn  # The wait for a turn.
+            # A gap notice needs a request after its timeout, and a request waits for a slot.
+            max(grid.gap_timeout_us // 4 - grid.lap_us, grid.gap_timeout_us // 8)
             if own_requests
             else MAX_REQUEST_INTERVAL_LAPS * grid.turn_interval_us
         )
