@@ -37,6 +37,25 @@ of `millbrook` hold it, in virtual time, for each writer of one run, sampled eve
 The runs without load suggested that the limit does not matter. The drill below, which ran with 2.0, showed otherwise. The orders had 577 and 277
 confirmations after 300 s with 2.0, and 575 and 291 with 3.5.
 
+## Whole records under load
+
+With two orders, 100 replies and three repeaters off, places and roster changes stalled. Each is one write in a warm mesh of 640 nodes, on three seeds of Millbrook
+and a new valley. "Never" is after 250 s or more.
+
+| Seconds until 95% of the radios hold it | Writes | As any cell | As a bulletin |
+|---|---|---|---|
+| A point | 8 | 34 to 133, 3 never | 11 to 43 |
+| 8 vertices | 8 | 76 to 202, 4 never | 15 to 107 |
+| 24 vertices and a note | 8 | All never | 16 to 126 |
+| A new name | 4 | 307, 3 never | 21 to 50 |
+| A revocation | 4 | All never | 17 to 81 |
+
+The uplink of the long polygon took 18 to 194 s, in three fragments of which each repeater captured others. Then it mostly did not reach half of the repeaters: behind the messages
+a turn has room only for a fragment, every relay starts with the first one, and a cell left the queue unsent after a minute or two, where a message at the front of its spread stays.
+So a bulletin stays too, goes first and whole in 30% of a relay's bits, and its radio also sends it in turn slots. These were measured together.
+Places have no rate bound, so they do not get the urgent records' priority, and the radio's frames slow down to about one a minute.
+The slow cases that remain are the uplink of a weak radio.
+
 ## A drill on a live mesh
 
 Two pages in Chromium, two Meshtastic library clients, the CLI and the Python client, at speed 1. Three repeaters were killed and a crew was cut off;
