@@ -235,7 +235,7 @@ class Owner:
         if kind in self._boot_writes_us or kind in (END, LOSS):
             return False
         if own.provisional_wall_us is None:
-            return self._clock.is_undated(max(own.stamp, own.max_stamp))
+            return self._clock.is_undated(max(own.stamp, own.max_stamp or own.stamp))
         return own.provisional_wall_us == UNSET_WALL_US
 
     def _may_follow(self, own: OwnCell, cell: Cell) -> bool:
@@ -243,7 +243,7 @@ class Owner:
         write = own.provisional_write
         if write and is_overwritten(self._store, self._address, cell.kind, write):
             return False
-        return cell.kind in self._undated_kinds or cell.stamp < own.max_stamp
+        return cell.kind in self._undated_kinds or cell.stamp < (own.max_stamp or own.stamp)
 
     def _awaits_receipt(self, kind: int, own: OwnCell, now_us: int) -> bool:
         """Rows have no attachments, so a holder of a later row cell may lack the receipts."""
