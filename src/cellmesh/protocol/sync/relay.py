@@ -73,8 +73,9 @@ CELL_ANSWER_SHARE = 0.35
 REQUEST_SHARE = 0.4
 # Among many relays, answers that displace rows spend a budget. A heal fits into its capacity, and a
 # stream of new radios, each of which lacks all earlier mail, gets only its rate.
-ANSWER_RATE_SHARE = 0.3  # Of each turn.
+ANSWER_RATE_SHARE = 0.22  # Of each turn.
 ANSWER_CAPACITY_TURNS = 3.0
+MAX_PARALLEL_DEMAND = 0.3  # One answer of a near repeater then stops the others.
 MAX_HEADER_COUNT = 8  # With an answer.
 PUSHED_HEADER_SHARE = 0.5  # Of the pushes, for each further header.
 REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pushed records.
@@ -223,6 +224,8 @@ class Relay:
             and self.rows.offer_cell(record, now_us)
         ):
             return
+        if self.coverage.zones:
+            demand = min(demand, MAX_PARALLEL_DEMAND)
         self.queue.request_record(record, demand, now_us)
 
     def repeat_own_records(self, now_us: int) -> None:

@@ -324,7 +324,7 @@ class Repair:
             if start < first and not overlaps:
                 digest = compute_digest(self.index.list_entries(topic, start, first))
                 found.append(Difference(start, first, digest, request_count))
-            elif overlaps and sum(each.end - each.start for each in overlaps) > end - start:
+            elif not request_count and sum(x.end - x.start for x in overlaps) > end - start:
                 found = [each for each in found if each not in overlaps]
                 found.append(Difference(start, end, digest, request_count))
         return found

@@ -55,6 +55,10 @@ class Reporter:
         self.unechoed_row: Row | None = None  # The last report.
 
     def start_cycle(self, slot: int) -> None:
+        sent = self.unechoed_row
+        if self.has_many_repeaters and sent is not None and sent.form is Form.FULL:
+            # Turns may have no room for echoes, and a full row leaves none for the predecessors.
+            self._is_full_row_due &= self._echoed_tick < sent.tick
         # Staggered by address: by each owner's own timer, full rows would coincide.
         phase = self._grid.get_cycle(self._address, slot) + self._address // FULL_ROW_GROUP_SIZE
         self._is_full_row_due |= phase % self._full_row_cycle_count == 0 or self._is_full_row_lost
