@@ -62,7 +62,13 @@ The last row also had a newer transport. What remains is mostly four or more cal
 Two things failed on the way. A radio's frame that also carried calls which the relays had made its neighbours carry those too.
 And when every node's reservation ended in one round, 63 senders took the next window, so each node draws its length.
 
-The reservation delays routine messages: 300 s after the order, the coordinator had 77 of the 150 replies, against 95.
+The reservation delays routine messages: 300 s after the order, the coordinator had 77 of the 150 replies, against 95, and on `mayday`
+the p99 of acknowledgements rose from 215 s to 350 to 390 s. Those runs reserved 6 to 12 rounds. The model gives this trade, and the product now has 4 to 8 rounds, or about 35 s:
+
+| The window is reserved until this long after a call | 50 s | 35 s | 25 s | 18 s | 40 s, but a tenth of the senders ignore it |
+|---|---|---|---|---|---|
+| Calls over 30 s | 1.2% | 1.4% | 1.9% | 2.8% | 1.7% |
+| Routine frames lost from the windows of 200 s | 78% | 71% | 61% | 44% | 60% |
 
 ## Confirmations
 

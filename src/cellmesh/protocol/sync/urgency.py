@@ -21,7 +21,7 @@ from cellmesh.protocol.wire.frames import Item, Update
 EAGER_ATTEMPT_COUNT = 6  # So many successive windows have an attempt of the owner.
 MAX_CALL_AGE_US = 120 * SECOND_US  # Then repair has taken over.
 CALL_ROUNDS = 7  # A node sends frames for a call for so long.
-RESERVED_ROUNDS = (6, 12)  # Each node draws its own, or all that waited would take one window.
+RESERVED_ROUNDS = (4, 8)  # Each node draws its own, or all that waited would take one window.
 MAX_RESERVED_SHARE = 1 / 3  # Of the windows in the long run, so routine records keep the rest.
 MAX_RESERVED_ROUNDS = 40  # In succession.
 MAX_HEADER_COUNT = 8
