@@ -82,6 +82,10 @@ class Reporter:
         is_due |= row.position != self._echoed_position
         return state.get_row(self._address, Form.FIX, now_us) if is_due else None
 
+    def has_echoed_row(self) -> bool:
+        """Return whether a turn has had a full row of this owner since its boot."""
+        return self._echoed_full_row is not None
+
     def count_unheard_cycles(self, now_us: int) -> float:
         """Return for how many cycles beyond its heartbeat interval this owner has had no echo."""
         tick_count = self._count_unheard_ticks(now_us) - self._heartbeat_tick_count
@@ -143,9 +147,8 @@ class Reporter:
         ):
             tick, end_tick = item.step * step_tick_count, (mesh_us - self._grid.round_us) // TICK_US
             # A distant relay may just not have learnt of a frame that a near one has captured.
-            is_lost = (
-                self._turn_row_count > MIN_ECHO_ROW_COUNT
-                or margin_db > self.best_margin_db - NEAR_MARGIN_DB
+            is_lost = self._turn_row_count > MIN_ECHO_ROW_COUNT or (
+                margin_db > self.best_margin_db - NEAR_MARGIN_DB
                 and any(self._echoed_tick < tick <= each < end_tick for each in self._sent_ticks)
             )
             tick += SAFE_AGE_STEPS * step_tick_count * is_lost
