@@ -74,16 +74,18 @@ def test_two_orders_are_confirmed_in_the_same_cycle():
         assert len(mesh.get_node(order.sender).get_confirmation(order).confirmed) >= 100
 
 
-def test_longest_polygon_overtakes_a_storm(tmp_path):
+@pytest.mark.parametrize(("note", "timeout_s"), [("", 45), ("qxzj" * 25, 120)])
+def test_longest_polygon_overtakes_a_storm(tmp_path, note, timeout_s):
+    """With that note, it exceeds a turn."""
     mesh, _ = start_storm(tmp_path, 1)
     caller = mesh.setup.scenario.nodes[CALLER]
     angles = (math.tau * index / MAX_VERTEX_COUNT for index in range(MAX_VERTEX_COUNT))
     points = [
         (caller.latitude + math.sin(x) / 200, caller.longitude + math.cos(x) / 200) for x in angles
     ]
-    place = PlaceValue(1, "perimeter", "Ridge fire", "", quantize_points(points))
+    place = PlaceValue(1, "perimeter", "Ridge fire", note, quantize_points(points))
     mesh.write_cell(CALLER, PlaceWrite(0, place))
-    mesh.advance(45)
+    mesh.advance(timeout_s)
     radios = list_nodes(mesh, is_repeater=False)
     holders = [each for each in radios if PLACE_KINDS[0] in mesh.get_owner(each, CALLER).cells]
     assert len(holders) >= 0.9 * len(radios)

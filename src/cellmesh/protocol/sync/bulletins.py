@@ -8,7 +8,9 @@ from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import SECOND_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import SIGNED_KINDS, Cell, Record
+from cellmesh.protocol.sync.fragments import MIN_FRAGMENT_SIZE_BYTES
 from cellmesh.protocol.values import PLACE_KINDS
+from cellmesh.protocol.wire.frame_codec import encode_record
 
 BULLETIN_KINDS = frozenset((*PLACE_KINDS, *SIGNED_KINDS))
 # A relay puts bulletins first in this share of its turns' bits, with a burst of so many turns.
@@ -17,20 +19,30 @@ TURN_CAPACITY_COUNT = 1.5
 # A radio sends about five frames in the first minute, and then one in this time.
 FRAME_INTERVAL_US = 60 * SECOND_US
 FRAME_WEIGHT = 5
+FRAGMENT_HEADER_SIZE_BYTES = 11  # At most, with its age.
 
 
 def is_bulletin(record: Record) -> bool:
     return isinstance(record, Cell) and record.kind in BULLETIN_KINDS
 
 
+def list_offsets(context: NodeContext, record: Record, free_bits: int) -> list[int]:
+    """Return the offsets of the fewest overlapping fragments that cover `record`."""
+    size_bytes = len(encode_record(context.network, record))
+    part_size_bytes = max(MIN_FRAGMENT_SIZE_BYTES, free_bits // 8 - FRAGMENT_HEADER_SIZE_BYTES)
+    last_offset = max(0, size_bytes - part_size_bytes)
+    return [*range(0, last_offset, part_size_bytes), last_offset]
+
+
 class BulletinUplink:
-    """A radio also sends its pending bulletins in turn slots, which hold them whole."""
+    """A radio also sends its pending bulletins in turn slots, which hold most of them whole."""
 
     def __init__(self, context: NodeContext, grid: SlotGrid, state: NodeState) -> None:
         self._context = context
         self._state = state
         self._is_enabled = grid.lane_count >= 2 and not context.is_repeater
         self._repaid_us = 0  # Each frame adds an interval.
+        self._fragment_count = 0
 
     def has_records(self) -> bool:
         return self._is_enabled and any(map(is_bulletin, self._state.unacknowledged.values()))
@@ -45,6 +57,13 @@ class BulletinUplink:
         self._repaid_us = now_us + debt_us + FRAME_INTERVAL_US
         records = list(filter(is_bulletin, self._state.unacknowledged.values()))
         return rng.sample(records, len(records))
+
+    def choose_offset(self, record: Record, free_bits: int) -> int:
+        """Take a drawn record that exceeds its frame. Its fragments rotate, and count as one."""
+        offsets = list_offsets(self._context, record, free_bits)
+        self._repaid_us -= FRAME_INTERVAL_US - FRAME_INTERVAL_US // len(offsets)
+        self._fragment_count += 1
+        return offsets[self._fragment_count % len(offsets)]
 
 
 class BulletinBudget:

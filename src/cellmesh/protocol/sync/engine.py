@@ -512,6 +512,10 @@ class Gossip:
             return None
         frame = self._framer.create_frame(slot, False, slot_count)
         frame.body.add_item(CallMarker())
+        update = create_update(self._state, records[0])
+        if source is self._bulletins and frame.body.count_bits(update) > frame.body.free_bits:
+            offset = self._bulletins.choose_offset(records[0], frame.body.free_bits)
+            return frame if self._fragmenter.add_fragment(frame.body, update, offset) else None
         added_keys = set()
         for record in records:  # A header is needless after its message.
             update = create_update(self._state, record)

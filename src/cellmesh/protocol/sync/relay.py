@@ -25,7 +25,7 @@ from cellmesh.protocol.core.records import (
 )
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.acknowledgements import PendingAcknowledgements
-from cellmesh.protocol.sync.bulletins import BulletinBudget, is_bulletin
+from cellmesh.protocol.sync.bulletins import BulletinBudget, is_bulletin, list_offsets
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame
 from cellmesh.protocol.sync.index import list_topics
@@ -241,7 +241,7 @@ class Relay:
         self._add_items(body, items, 0)
 
     def add_bulletins(self, body: FrameBody, now_us: int) -> None:
-        """Among many relays, add the pushed ones that fit whole, least exposed first."""
+        """Among many relays, add the pushed ones, least exposed first, and whole if they fit."""
         (budget := self._bulletin_budget).start_turn()
         queue = self.queue
         if not (queue.has_parallel_paths() and any(map(is_bulletin, queue.list_records()))):
@@ -249,7 +249,12 @@ class Relay:
         items = [x for x in chain(*queue.list_due_items(now_us)) if is_bulletin(x.record)]
         for item in sorted(items, key=lambda item: item.exposure):
             size_bits = body.count_bits(create_update(self._state, item.record))
+            if is_long := size_bits > body.free_bits + body.writer.size_bits:
+                size_bits = body.free_bits
             if item.limit > OLD_EXPOSURE and size_bits <= min(body.free_bits, budget.balance_bits):
+                if is_long and not item.offset:  # Or all relays would send the same part.
+                    offsets = list_offsets(self._context, item.record, size_bits)
+                    item.offset = self._context.rng.choice(offsets)
                 self._add_items(body, [item], 0)
                 budget.balance_bits -= size_bits
 
