@@ -1,5 +1,7 @@
 # A direction for messages with few readers
 
+This design compared positions and sites in different units, so its figures do not show what direction gains. [The value of a send](overload.md) has replaced it.
+
 **Problem.** On `mayday`, 150 replies go to one coordinator. Each relay sent them in any direction, so a reply waited up to 10 minutes
 at the front of its spread while relays behind it sent other replies away from their reader.
 

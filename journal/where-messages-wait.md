@@ -59,6 +59,7 @@ The sweeps cut `surge` to 2,700 s, where every build had a p99 of 110 to 210 s. 
 
 The tail is the acknowledgement in every row, so it is the window. No one change explains it, and the cause is not found. The runs that miss 1% all have both
 peer repair and direction. Not yet removed one at a time: the cheaper liveness, the lifetime weight, and the two changes to repair's sweeps and requests.
+[Counting the frames](overload.md) later found the causes.
 
 ## What stands in the way
 

@@ -34,4 +34,4 @@ While a reader has just booted, each unchanged fix adds 0.35 to its lag. At 0.2 
 
 `millbrook`, seed 3, has another `history_sha256` on a processor with AVX-512 than on one with AVX2. With `NPY_DISABLE_CPU_FEATURES="X86_V4 AVX512_ICL AVX512_SPR"` and
 `OPENBLAS_CORETYPE=Haswell`, 640 processes on the first give the hash of an in-process run on the second. The likely source is this design's logarithms and matrix products, whose
-last bits decide ties between rows. Rounding the shares and summing without BLAS should remove it, and was not tried.
+last bits decide ties between rows. In 0.5.0 every vectorized power and logarithm is rounded, and no sum uses BLAS.

@@ -12,9 +12,11 @@ from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import POSITION, Cell
 from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row
 from cellmesh.protocol.provisioning import Enrolment, NodeKind, provision_network
+from cellmesh.protocol.sync.offers import MAX_LACK_LAPS, Offers
 from cellmesh.protocol.sync.queue import GossipQueue
 from cellmesh.protocol.sync.reporter import Reporter
 from cellmesh.protocol.sync.row_selection import RowSelector
+from cellmesh.protocol.wire.frames import LivenessSet
 
 
 @pytest.fixture(scope="module")
@@ -61,6 +63,52 @@ def test_owner_is_expiring_in_the_second_half_of_the_gone_timeout(ana, unheard_s
     reporter = Reporter(ana.context, ana.grid, ana.state)
     reporter.note_evidence(ana.mesh_us // TICK_US + 100)
     assert reporter.is_expiring(100 * TICK_US + unheard_s * SECOND_US) == expected
+
+
+def create_dense_reporter(node, row_count):
+    """Return a reporter whose last turns had `row_count` rows, and the tick of its first frame."""
+    reporter = Reporter(node.context, node.grid, node.state)
+    reporter.has_many_repeaters, reporter.best_margin_db = True, 20
+    for _ in range(100):
+        reporter.note_relayed_rows(row_count)
+    first_tick = node.mesh_us // TICK_US
+    for tick in (first_tick, first_tick + 6):
+        reporter.note_sent_frame(tick * TICK_US)
+    reporter.note_evidence(first_tick)
+    return reporter, first_tick
+
+
+def test_set_after_one_frame_confirms_the_next(ana):
+    reporter, first_tick = create_dense_reporter(ana, 3)
+    reporter.note_set(LivenessSet(first_tick // 2 + 1, range(ana.address + 1), ()), False, 0, 0)
+    omitting_set = LivenessSet(first_tick // 2 + 4, range(ana.address + 1), ((ana.address, 0),))
+    reporter.note_set(omitting_set, False, 0, (first_tick + 10) * TICK_US)
+    assert reporter.get_unheard_us(10 * TICK_US) == 2 * TICK_US
+
+
+@pytest.mark.parametrize(
+    ("row_count", "margin_db", "expected_tick_count"), [(3, 0, 2), (3, 18, 10), (17, 0, 10)]
+)
+def test_only_a_near_relay_shows_a_loss_while_turns_are_full(
+    ana, row_count, margin_db, expected_tick_count
+):
+    reporter, first_tick = create_dense_reporter(ana, row_count)
+    item = LivenessSet(first_tick // 2 + 1, range(ana.address + 1), ((ana.address, 0),))
+    reporter.note_set(item, False, margin_db, (first_tick + 10) * TICK_US)
+    assert reporter.get_unheard_us(10 * TICK_US) == expected_tick_count * TICK_US
+
+
+def test_few_of_many_holders_offer_a_record_within_two_laps(ana, ben, large_grid):
+    message, due_count = ben.send_message("#all", "text"), 0
+    lacked_us = MAX_LACK_LAPS * large_grid.lap_us
+    for _ in range(large_grid.owner_count):
+        offers = Offers(ana.context, large_grid)
+        offers.relay_count = 20
+        offers.note_lack(message, 0)
+        offers.note_lack(message, lacked_us)
+        assert offers.list_records() == [message]
+        due_count += len(offers.list_due_records(lacked_us + 2 * large_grid.lap_us))
+    assert due_count <= 5
 
 
 def queue_message(sender, relay_count):

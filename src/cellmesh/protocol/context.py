@@ -9,6 +9,8 @@ from cellmesh.protocol.interface import BootContext
 from cellmesh.protocol.provisioning import NodeKind
 from cellmesh.protocol.values import CellCopy, MessageId
 
+# Processors differ in the last bits of a vectorized power or logarithm, so those are rounded.
+PORTABLE_DECIMALS = 6
 SECOND_US = 1_000_000
 NEVER_US = 1 << 62
 DISTANT_PAST_US = -NEVER_US

@@ -23,7 +23,7 @@ READER_LOSS_DB = 20  # A handheld's antenna is a tenth as high as a repeater's.
 READER_SPREAD_DB = 5  # The logistic scale of the shadowing and fading of two links.
 REPEATER_SPREAD_DB = 3  # Less, because a zone has readers at many distances but one repeater.
 MAX_RECEPTION_SHARE = 0.95
-SHARE_DECIMALS = 3  # Processors differ in the last bits of a logarithm, which must not order rows.
+SHARE_DECIMALS = 3  # Processors differ in the last bits of a logarithm.
 # Of the readers that are nearer to an author than the first relay heard with its row or record.
 # The others got it from the turns that brought it to that relay.
 UPSTREAM_MISS_SHARE = 0.4

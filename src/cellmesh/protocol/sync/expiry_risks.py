@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from cellmesh.protocol.context import PORTABLE_DECIMALS
 from cellmesh.protocol.core.rows import TICK_US
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, Item, LivenessSet, Rows
@@ -29,7 +30,7 @@ UNHEARD_RISK = 0.5  # Of an owner without evidence, whose first row will go out 
 def _compute_risks(ages_steps: ArrayLike) -> NDArray[np.float64]:
     """Return the risks by audience."""
     excess_steps = np.asarray(ages_steps, np.float64) - UNIT_RISK_AGE_STEPS
-    risks: NDArray[np.float64] = np.exp2(excess_steps / DOUBLING_STEPS)
+    risks: NDArray[np.float64] = np.exp2(excess_steps / DOUBLING_STEPS).round(PORTABLE_DECIMALS)
     return risks
 
 

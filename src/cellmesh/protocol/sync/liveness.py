@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellmesh.protocol.access.slots import get_slot_grid
-from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.context import PORTABLE_DECIMALS, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.sync.expiry_risks import (
@@ -41,7 +41,7 @@ MAX_PART_COUNT = 16  # Then a reader hears of each owner about once in a step, w
 def _estimate_size_bits(steps: NDArray[np.int64], step: int) -> float:
     """Return the size of the exceptions of a set. In `steps`, -1 means no evidence."""
     older = np.flatnonzero(steps < step)
-    sizes_bits = EXCEPTION_SIZE_BITS + np.log2(np.diff(older, prepend=-1))
+    sizes_bits = EXCEPTION_SIZE_BITS + np.log2(np.diff(older, prepend=-1)).round(PORTABLE_DECIMALS)
     bitmap_bits = min(len(steps), sizes_bits.sum() - LAG_SIZE_BITS * len(older))
     # The owners of a run that has no evidence share one exception.
     sizes_bits[1:] *= (np.diff(older) > 1) | (steps[older[1:]] >= 0) | (steps[older[:-1]] >= 0)

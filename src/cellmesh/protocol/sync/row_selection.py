@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from cellmesh.protocol.access.coverage import Coverage
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
-from cellmesh.protocol.context import SECOND_US, NodeContext
+from cellmesh.protocol.context import PORTABLE_DECIMALS, SECOND_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import POSITION, Cell
@@ -175,7 +175,8 @@ class RowSelector:
         heard_us[self._address] = now_us
         addresses = np.flatnonzero(heard_us > now_us - GONE_TIMEOUT_US)
         ages = (now_us - np.array(self._reported_us)) / self._grid.cycle_us
-        lags = own_lags = np.array(self._lags) * AGEING_FACTOR ** np.minimum(ages, 1)
+        factors = (AGEING_FACTOR ** np.minimum(ages, 1)).round(PORTABLE_DECIMALS)
+        lags = own_lags = np.array(self._lags) * factors
         lags[Form.HEARTBEAT] = np.maximum(lags[Form.HEARTBEAT], self._min_heartbeat_lags)
         # A row beside another costs half as much, so it may go along with it.
         for shift in (1, -1, 2, -2, 1, -1):
