@@ -64,6 +64,9 @@ class Reporter:
         self._is_full_row_due |= phase % self._full_row_cycle_count == 0 or self._is_full_row_lost
         self._is_full_row_lost, self._cycle_row_count = False, 0
 
+    def are_turns_full(self) -> bool:
+        return self.has_many_repeaters and self._turn_row_count <= MIN_ECHO_ROW_COUNT
+
     def note_sent_frame(self, mesh_us: int) -> None:
         if (tick := mesh_us // TICK_US) not in self._sent_ticks:
             self._sent_ticks.append(tick)
@@ -151,7 +154,7 @@ class Reporter:
         ):
             tick, end_tick = item.step * step_tick_count, (mesh_us - self._grid.round_us) // TICK_US
             # A distant relay may just not have learnt of a frame that a near one has captured.
-            is_lost = self._turn_row_count > MIN_ECHO_ROW_COUNT or (
+            is_lost = not self.are_turns_full() or (
                 margin_db > self.best_margin_db - NEAR_MARGIN_DB
                 and any(self._echoed_tick < tick <= each < end_tick for each in self._sent_ticks)
             )

@@ -354,7 +354,7 @@ class Uplink:
             return False
         is_mail = self._has_mail_requests(now_us)
         # A radio that hears only one congested relay would otherwise never request its mail.
-        is_exempt = is_mail and not (self._is_overloaded or self.reporter.has_many_repeaters)
+        is_exempt = is_mail and not (self._is_overloaded or self.reporter.are_turns_full())
         return is_exempt or self.admission.is_admitted(is_mail)
 
     def _is_window_free(self, round_count: int, now_us: int) -> bool:
