@@ -52,6 +52,7 @@ was found after 15 minutes; the bound now has little slack. And a reader asked f
 |---|---|---|
 | 6400970, 7000290 with `--fire-day --roster` | **The checker's error.** It replayed the nodes by address, and so expanded a gap from number 0 before it knew what a sender of a higher address had recovered. The reader had its notice | It reads the senders first |
 | Two audits; probably 5000564, which no longer fails | A reader that knew no earlier message got the overtaking one first, and `FORK` only by a separate repair | `FORK` or `LOSS` travels with each message that has no link within its session. `LOSS` gives the notice too |
+| 8101373 | A message linked to a recovered one whose session had an earlier loss's notice, and so got none | That notice covers it only if its disk had sent since the loss |
 | 6102401 | The reader gave up while it was receiving the fragments of that message | A fragment of an old record extends the wait |
 | 6001459 | The holder had been away for 100 s, too short to count as a return | A node that is first heard during the wait gets half a timeout |
 | 6001704 | The returned holder's turns collided for 150 s | A node that returns gets a catch-up time |

@@ -190,6 +190,19 @@ def test_notice_precedes_a_message_that_follows_only_part_of_a_lost_disk(ana, be
     assert ben.deliver_records(lost) == ["lost (order unknown)"]
 
 
+@pytest.mark.parametrize("is_restored", [False, True], ids=["wipe", "restore"])
+def test_notice_of_an_earlier_loss_does_not_cover_the_next(ana, ben, is_restored):
+    ben.merge_records(ana.send_message("#all", "first disk"))
+    second = ana.wipe().send_message("#all", "second disk")
+    snapshot = ana.take_snapshot() if is_restored else {}
+    recovered, lost = (ana.send_message("#all", text) for text in ("recovered", "lost"))
+    assert ben.deliver_records(second, recovered, age_s=1).count("reset") == 1
+    ana.restart(snapshot).merge_records(second, recovered)
+    later = ana.send_message("#all", "later")
+    assert ben.deliver_records(later, age_s=1) == ["reset", "later"]
+    assert ben.deliver_records(lost) == ["lost (order unknown)"]
+
+
 def test_restored_status_without_a_clock_or_contact_yields_to_its_successor(ana, ben):
     ana.wall_clock_error_s = None
     write_version(ana.wipe(), STATUS, 0)

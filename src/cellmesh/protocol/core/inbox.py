@@ -272,12 +272,13 @@ class Inbox:
         loss = self._store.cells[LOSS][message.owner]
         if loss is not None and 0 <= loss.stamp < message.stamp and not cursor.reset_sessions:
             return True
-        return (
-            len(message.links) > 1
-            and message.stamp >= 0
-            and message.session_id not in cursor.passed_numbers
-            and not any(link[0] in cursor.reset_sessions for link in message.links)
-        )
+        links = message.links
+        if len(links) < 2 or message.stamp < 0 or message.session_id in cursor.passed_numbers:
+            return False
+        # An earlier notice can be of this loss only if the present disk has sent since the loss.
+        sent, recovered = map(self._store.rings[message.owner].get, links[:2])
+        has_sent = sent is not None and recovered is not None and sent.rank > recovered.rank
+        return not (has_sent and any(link[0] in cursor.reset_sessions for link in links))
 
     def _is_on_other_branch(self, cursor: Cursor, message: Message, number: int) -> bool:
         """Return whether `number` of the chain of `message` cannot follow the last that passed."""
