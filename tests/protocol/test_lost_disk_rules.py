@@ -316,6 +316,22 @@ def test_restored_status_is_ordered_against_a_write_one_second_from_it(ana, ben,
     assert ben.get_cell(ana, STATUS).value == ("other" if is_successor else "on the disk")
 
 
+def test_restored_status_yields_to_its_successor_after_the_wall_clock_went_back(ana, ben):
+    ana.wall_clock_error_s = 24 * HOUR_S
+    ana.boot({}, is_clock_set=False)
+    ana.write_status("earlier")
+    snapshot = ana.take_snapshot()
+    ana.synchronize_clocks(ben)
+    later = write_version(ana, STATUS, 1)
+    ben.receive_all(ana)
+    ana.timeline.advance(60)
+    ana.wall_clock_error_s = 0
+    ana.boot(snapshot, is_clock_set=False)
+    ben.receive_all(ana)
+    ana.receive_all(ben)
+    assert ana.get_cell(ana, STATUS) == ben.get_cell(ana, STATUS) == later
+
+
 def test_status_without_a_wall_clock_is_dated_by_the_first_heard_clock(ana, ben):
     """The frame that sets a clock is not accepted, so the snapshot precedes any contact."""
     ana.wall_clock_error_s = None
