@@ -190,6 +190,19 @@ def test_notice_precedes_a_message_that_follows_only_part_of_a_lost_disk(ana, be
     assert ben.deliver_records(lost) == ["lost (order unknown)"]
 
 
+@pytest.mark.parametrize("is_restored", [False, True], ids=["wipe", "restore"])
+def test_notice_of_an_earlier_loss_does_not_cover_the_next(ana, ben, is_restored):
+    ben.merge_records(ana.send_message("#all", "first disk"))
+    second = ana.wipe().send_message("#all", "second disk")
+    snapshot = ana.take_snapshot() if is_restored else {}
+    recovered, lost = (ana.send_message("#all", text) for text in ("recovered", "lost"))
+    assert ben.deliver_records(second, recovered, age_s=1).count("reset") == 1
+    ana.restart(snapshot).merge_records(second, recovered)
+    later = ana.send_message("#all", "later")
+    assert ben.deliver_records(later, age_s=1) == ["reset", "later"]
+    assert ben.deliver_records(lost) == ["lost (order unknown)"]
+
+
 def test_restored_status_without_a_clock_or_contact_yields_to_its_successor(ana, ben):
     ana.wall_clock_error_s = None
     write_version(ana.wipe(), STATUS, 0)
@@ -301,6 +314,22 @@ def test_restored_status_is_ordered_against_a_write_one_second_from_it(ana, ben,
     ana.restart(snapshot).receive_all(ben)
     ben.receive_all(ana)
     assert ben.get_cell(ana, STATUS).value == ("other" if is_successor else "on the disk")
+
+
+def test_restored_status_yields_to_its_successor_after_the_wall_clock_went_back(ana, ben):
+    ana.wall_clock_error_s = 24 * HOUR_S
+    ana.boot({}, is_clock_set=False)
+    ana.write_status("earlier")
+    snapshot = ana.take_snapshot()
+    ana.synchronize_clocks(ben)
+    later = write_version(ana, STATUS, 1)
+    ben.receive_all(ana)
+    ana.timeline.advance(60)
+    ana.wall_clock_error_s = 0
+    ana.boot(snapshot, is_clock_set=False)
+    ben.receive_all(ana)
+    ana.receive_all(ben)
+    assert ana.get_cell(ana, STATUS) == ben.get_cell(ana, STATUS) == later
 
 
 def test_status_without_a_wall_clock_is_dated_by_the_first_heard_clock(ana, ben):
