@@ -6,7 +6,7 @@
 
 A lone repeater needs a partner, a radio whose turns acknowledge the repeater's records. Radios also relay for a lease after a cold start, a crash of their
 repeater or a backlog. Each of them repeated every message, answered every request and wanted every body, although all its neighbours heard the repeater.
-The partner also changed after three lost turns, about once an hour, and the new one then fetched a whole ring.
+The partner also changed after three lost turns, and the new one then fetched a whole ring.
 
 **Decision.** A radio whose parent is a repeater, and which no child has named for a lease, repeats nothing from a repeater's turn, uses no window for others' messages,
 sends no summary or announcement, and wants only its own mail. A radio that picks a running relay as its parent does not name it, so a leaf always says that it resigns, and
@@ -29,10 +29,11 @@ These runs have few messages, so their p99 is one or two of them. They show no l
 | A message overtook one of a lost disk without a notice (10 of 12 streams) | The reader missed the turn with `FORK`, and got the message in a window | The notice [travels with the message](wrong-answers.md) |
 | A shutdown reserved no window (10) | An `END` with a text hash takes 94 of a report's 96 bits | The two alternate |
 | A returning owner was shown at a replaced position (5) | As a relay it sent a row after its `END`, which readers took for one of the next boot | Its rows keep the tick of the `END` |
-| A gap notice came after 123 s (4) | It needs a request after the timeout, and a relay's request also waits for its turn | The interval allows for that lap |
+| A gap notice took over 120 s (4) | It needs a request after the timeout, and a relay's request also waits for its turn | The interval allows for that lap |
 | A new parent acknowledged a message and did not pass it on (1) | The sender's own turn counted as an echo, which cancelled the offer | It no longer does where repeaters are heard |
 | A reader lacked one of 60 messages after 600 s (1) | Each split of a range took a request in a shared report slot | A filter that does not fit takes a window: 250 to 550 s on 12 streams, against 250 to 830 s |
 | 20 senders took over 150 s (1) | First attempts of offers ignored the grants | They defer: 95 to 126 s, against 88 to 155 s |
+| Wiped readers of `crew` showed a wiped repeater as `catching_up` after 120 s (1) | Its repair left no room for its own row | That row goes first until its first echo: 1 of 20 wipes is late, against 2 |
 | Two hidden limited relays collided in most turns (2) | Their retries had one fixed interval | It is random: 1 of 20 streams |
 
-Five tests had a precondition that depended on the stream, such as which radio relays, and now force it.
+Six tests had a precondition that depended on the stream, such as which radio relays, and now force it.

@@ -10,6 +10,7 @@ from cellmesh.scenario.model import Link, Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from tests.support.inbox import read_texts
+from tests.support.small_mesh import wait_for_non_relay
 
 VALLEY, CREW = ["peak-0", "peak-1", "base", "near"], [f"crew-{index}" for index in range(4)]
 
@@ -66,7 +67,7 @@ def test_advertisements_displace_no_row_of_a_cut_off_crew():
     valley = VALLEY + [f"radio-{index}" for index in range(8)]
     mesh = start_groups(valley, CREW, 1, -math.inf)
     mesh.advance(400)
-    gossip, displaced_rows = mesh.get_node(CREW[-1])._gossip, []
+    gossip, displaced_rows = mesh.get_node(wait_for_non_relay(mesh, CREW))._gossip, []
     build_advertisement, slots = gossip._build_advertisement, []
 
     def record_advertisement(slot, now_us):
