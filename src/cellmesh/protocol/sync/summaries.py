@@ -118,7 +118,8 @@ class Summarizer:
         ]
         for subject in dict.fromkeys([*subjects, *map(self._get_block, topics)]):
             changed_us = self._changed_us.get(subject, 0 if subject[1] > 1 else since_us)
-            summarized_us = self._summarized_us.get(subject, since_us)
+            # A default that moved with the time would never let a first summary outrank the others.
+            summarized_us = self._summarized_us.get(subject, -MAX_CHANGE_AGE_US)
             if changed_us <= now_us or subject[0] < 0 or summarized_us < now_us - self._grid.lap_us:
                 age_us = min(max(0, now_us - changed_us), MAX_CHANGE_AGE_US)
                 scores[subject] = (now_us - summarized_us) / (age_us + 2 * self._grid.round_us)
