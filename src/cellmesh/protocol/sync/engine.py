@@ -12,7 +12,7 @@ from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT, TurnScheduler
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import SITE
-from cellmesh.protocol.core.rows import Form
+from cellmesh.protocol.core.rows import Row
 from cellmesh.protocol.sync.announcements import KeyAnnouncer
 from cellmesh.protocol.sync.bulletins import BulletinUplink
 from cellmesh.protocol.sync.dispatch import ABSENCE_LAPS, FrameDispatcher
@@ -110,6 +110,7 @@ class Gossip:
         if self._budget.is_record_exact:
             self._store_clock_us = grid.round_us
         self._beacon_due_us = self._report_us = DISTANT_PAST_US
+        self._own_row: Row | None = None  # Of this repeater's last report slot, until its turn.
         self._free_colours: list[int] = []  # To borrow, if this relay's last turn left a backlog.
         # A repeater starts a mesh of its own sooner than a radio does.
         listen_us = CLOCK_LEASE_ROUNDS * grid.round_us * (1 if context.is_repeater else 2)
@@ -303,6 +304,7 @@ class Gossip:
             if self.relay is not None:
                 if row is not None:
                     self.relay.rows.note_rows([row], [row], 0, now_us)
+                    self._own_row = row if context.is_repeater else None
                 is_probe = not self._needs_own_report(now_us)
                 if is_probe and not self._claim_probe(now_us):
                     is_advertisement = self._claim_advertisement(slot, False, now_us)
@@ -599,9 +601,9 @@ class Gossip:
         relay.add_bulletins(body, now_us)
         self.uplink.confirmations.fill_turn(body, now_us)
         self._add_recent_sweep(body, 0)
-        if not (relay.queue.has_parallel_paths() or self.uplink.reporter.has_echoed_row()):
-            # Until its first row, a booted relay is `catching_up`, and its repair fills the turns.
-            body.add_item(Rows((self._state.get_row(self._context.address, Form.FULL, now_us),)))
+        own_row, self._own_row = self._own_row, None
+        if own_row and relay.queue.has_backlog() and not relay.queue.has_parallel_paths():
+            body.add_item(Rows((own_row,)))  # A repeater has no report, and answers fill its turns.
         relay.fill_turn(body, slot, may_repeat, now_us)
         relay.note_sent_turn(body, slot)
         if Reservation in map(type, body.items):  # This relay must listen in that window.

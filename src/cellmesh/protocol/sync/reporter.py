@@ -82,10 +82,6 @@ class Reporter:
         is_due |= row.position != self._echoed_position
         return state.get_row(self._address, Form.FIX, now_us) if is_due else None
 
-    def has_echoed_row(self) -> bool:
-        """Return whether a turn has had a full row of this owner since its boot."""
-        return self._echoed_full_row is not None
-
     def count_unheard_cycles(self, now_us: int) -> float:
         """Return for how many cycles beyond its heartbeat interval this owner has had no echo."""
         tick_count = self._count_unheard_ticks(now_us) - self._heartbeat_tick_count
