@@ -188,7 +188,9 @@ class Repair:
         if item.numbers == IDENTITY_NUMBERS and (cell := state.store.cells[MEMBER][item.sender]):
             self._offer_record(cell, demand, now_us)
             return
-        member = None if origin.is_turn else state.directory.get_member(origin.sender)
+        # A repeater may ask in a window, and would pass on a header in place of the body.
+        is_relay = origin.is_turn or origin.sender in self._grid.initial_colours
+        member = None if is_relay else state.directory.get_member(origin.sender)
         ring = state.store.rings.get(item.sender, {})
         lacked_numbers = set(item.numbers)
         for message in item.select_messages(ring):
