@@ -1,10 +1,11 @@
-"""Three ways in which repair could stall for ever, although every link works."""
+"""Ways in which repair could stall for ever, although every link works."""
 
 import itertools
 
 import pytest
 
 from cellmesh.node.writes import PositionWrite, StatusWrite
+from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.core.records import STATUS
 from cellmesh.protocol.sync import index, repair, summaries
 from cellmesh.protocol.sync.repair import Repair
@@ -110,3 +111,11 @@ def test_sweeps_cover_the_oldest_keys_as_often_as_any_other(ana, ridge):
     for body in bodies:
         repair.add_sweep(body, 0)
     assert sum(body.items[0].start == 0 for body in bodies) >= 20  # 37 are expected.
+
+
+def test_topic_that_was_never_summarized_gains_priority(ridge):
+    """Among many relays, a summary needs a score of up to 16."""
+    summarizer = summaries.Summarizer(ridge.context, ridge.grid, index.RecordIndex(ridge.state))
+    body = ridge.create_body(now_us=(now_us := 3600 * SECOND_US))
+    summarizer.add_summaries(body, [1], 1, 16, now_us)
+    assert [1 in item.topics for item in body.items] == [True]
