@@ -107,6 +107,20 @@ Random turns in place of colours helped the cold start, but the line then delive
 | Line of 8, seeds 1 to 9 | 96%, 98% | 462, 804 | 4,233, 4,244 |
 | Canyon of 25 hops, seeds 11 to 16 | 56%, 54% | | 3,759, 3,766 |
 
+**Ablations.** Valleys are seeds 4 to 6, and twelve radios without a repeater seeds 5 to 7. Each cell is the median run's message p50 and p99 in seconds.
+
+| Without | Valleys | No repeater | Line of 8, delivered on 18 seeds |
+|---|---|---|---|
+| Nothing | 5, 252 | 5, 276 | 92% |
+| Postponed offers | 96, and 2% missing | 5, 199 | |
+| Paced retries | 5, 338 | 10, 441 | |
+| The ban on window forwarding | 7, 595 | 40, 755 | |
+| The delay of recruitment after a boot | | | 89% |
+| That, and the lowest priority for spare frames | 5, 121 | 4, 284 | 69% |
+
+So all stay. The turn with only a clock gained nothing in 36 heals of small groups, but stays for a mesh whose turns are all in use.
+A repeater that asked in a window was answered with headers, as a radio is, and passed those on. It now gets bodies; that gain was not measured.
+
 ## Open
 
 The line got slower, and the canyon is beyond its capacity: sets take 50 to 90% of its repeaters' airtime. A relay sends about 15 in 700 s, where one sweep up and

@@ -123,6 +123,12 @@ def test_slow_modem_delivers_everything_and_reports_no_live_node_gone(start_case
 
 
 @pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/leaf-relays.md")
+def test_slow_modem_acknowledges_messages_within_two_minutes(start_case):
+    assert start_case("slow_modem").finish().summary["ack_delay_s"]["p99"] <= 120
+
+
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-stale-copies.md")
 def test_slow_modem_leaves_no_copy_stuck(tmp_path):
     """A stuck copy depends on the seed, so a single one could pass by chance."""
