@@ -55,3 +55,4 @@ Six tests had a precondition that depended on the stream, such as which radio re
 - At SF12 a round takes 33 s and has one window. `slow_modem` has an acknowledgement p99 of about 430 s, and one run in 6 to 18 ends with a missing delivery.
   Deferring to a grant for one round instead of two gave 405 s on 18 seeds, and no reservation for a single receipt gained nothing more. Neither was kept.
 - A backlog of 100 messages took over 120 s after a heal on 1 of 24 streams, when the sender's turns collided with the repeater's.
+- A polygon that exceeds a turn misses its 120 s in a storm on 3 of 12 streams. It was 6 of 9 while a relay drew a new first part for each pass, and so could omit the start.

@@ -255,7 +255,8 @@ class Relay:
             if is_long := size_bits > body.free_bits + body.writer.size_bits:
                 size_bits = body.free_bits
             if item.limit > OLD_EXPOSURE and size_bits <= min(body.free_bits, budget.balance_bits):
-                if is_long and not item.offset:  # Or all relays would send the same part.
+                # Or all relays would send the same part. The second pass has the earlier parts.
+                if is_long and not (item.offset or item.is_sent):
                     offsets = list_offsets(self._context, item.record, size_bits)
                     item.offset = self._context.rng.choice(offsets)
                 self._add_items(body, [item], 0)
