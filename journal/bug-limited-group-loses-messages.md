@@ -1,4 +1,4 @@
-# At a duty cycle limit of 0.01, a group without a repeater leaves messages undelivered
+# At a duty cycle limit of 0.01, a group without a repeater leaves messages undelivered (open in part)
 
 **Found by** an independent tester (a model) of the fixes.
 
@@ -18,6 +18,8 @@ under such a limit a crew seldom advertises. `test_radio_without_spare_airtime_d
 **Traced since.** Radios spent their whole balance on reports, so a recruited one had no airtime for a turn. With [airtime by priority](limited-airtime.md), 2 of the
 16 seeds of the test leave about 1% of the deliveries out; those two are not traced.
 
-**The rest** was two radios behind links that lose most frames, and [is fixed](limited-airtime.md#weak-links-and-the-cold-start).
+**The rest** was two radios behind links that lose most frames, and [is much rarer now](limited-airtime.md#weak-links-and-the-cold-start).
+3 of seeds 1 to 96 end with a missing delivery, against 9 of 24, and none has a false gone report. In the two such runs that we traced, it was the last
+message, 400 s old, at those radios.
 
-**Test.** `test_limited_group_without_a_repeater_delivers_every_message`.
+**Test.** `test_limited_group_without_a_repeater_delivers_every_message`, an expected failure.

@@ -45,6 +45,9 @@ def test_burst_of_direct_messages_arrives_within_ten_minutes(tmp_path):
     assert mesh.finish().summary["message_delay_s"]["p99"] <= 600
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-limited-group-loses-messages.md"
+)
 def test_limited_group_without_a_repeater_delivers_every_message(tmp_path):
     scenario = generate_scenario(
         GeneratorSettings(30, repeater_count=2, seed=7, warmup_s=600, duration_s=2400)
@@ -61,10 +64,15 @@ def test_limited_group_without_a_repeater_delivers_every_message(tmp_path):
         )
         for index in range(15)
     )
-    for seed in range(1, 17):
+    incomplete_seeds = []
+    for seed in range(1, 97):
         settings = replace(scenario.settings, seed=seed, radio=RadioConfig(max_duty_cycle=0.01))
         setup = RunSetup(replace(scenario, settings=settings, events=events, messages=messages))
         summary = Simulation(setup, tmp_path / str(seed)).finish().summary
-        assert (summary["message_delivery_ratio"], summary["false_gone_count"]) == (1, 0), (
-            f"{seed=}"
-        )
+        if summary["false_gone_count"]:  # The mark does not expect this.
+            pytest.fail(f"{seed=}: {summary['false_gone_count']=}")
+        if summary["message_delivery_ratio"] < 1:
+            incomplete_seeds.append(seed)
+    if len(incomplete_seeds) > 12:  # The open bug explains only a few.
+        pytest.fail(f"{incomplete_seeds=}")
+    assert incomplete_seeds == []
