@@ -56,6 +56,13 @@ So a bulletin stays too, goes first and whole in 30% of a relay's bits, and its 
 Places have no rate bound, so they do not get the urgent records' priority, and the radio's frames slow down to about one a minute.
 The slow cases that remain are the uplink of a weak radio.
 
+**Repair.** In the live drill, a crew that had been cut off had one of four places 11 minutes after the heal, because answers went as fragments behind all else.
+Requested bulletins now use the same budget. In one run at 640 nodes, forked at the heal, 30 radios lacked six places and two roster changes.
+They had 30 of the 240 copies after 5 minutes and 95 after 8, and with the change 169 and 237.
+
+**Longer than a turn.** Such a bulletin goes in fragments: a relay starts with a random one, and its radio rotates them. Of six places of about 170 bytes, written in a storm on
+`district`, a repeater had three after 53 to 245 s and never the others. Now it has five after 3 to 43 s, and 95% of the radios have four after 61 to 268 s. That is still slow.
+
 ## A drill on a live mesh
 
 Two pages in Chromium, two Meshtastic library clients, the CLI and the Python client, at speed 1. Three repeaters were killed and a crew was cut off;

@@ -244,7 +244,7 @@ class Relay:
         self._add_items(body, items, 0)
 
     def add_bulletins(self, body: FrameBody, now_us: int) -> None:
-        """Among many relays, add the pushed ones, least exposed first, and whole if they fit."""
+        """Among many relays, add the new and the requested ones, and whole if they fit."""
         (budget := self._bulletin_budget).start_turn()
         queue = self.queue
         if not (queue.has_parallel_paths() and any(map(is_bulletin, queue.list_records()))):
@@ -254,11 +254,12 @@ class Relay:
             size_bits = body.count_bits(create_update(self._state, item.record))
             if is_long := size_bits > body.free_bits + body.writer.size_bits:
                 size_bits = body.free_bits
-            if item.limit > OLD_EXPOSURE and size_bits <= min(body.free_bits, budget.balance_bits):
+            is_due = item.limit > OLD_EXPOSURE or item.demand > 0
+            if is_due and size_bits <= min(body.free_bits, budget.balance_bits):
                 if is_long and not item.offset:  # Or all relays would send the same part.
                     offsets = list_offsets(self._context, item.record, size_bits)
                     item.offset = self._context.rng.choice(offsets)
-                self._add_items(body, [item], 0)
+                self._add_items(body, [item], 0, None if item.is_pushed else Purpose.REPAIR)
                 budget.balance_bits -= size_bits
 
     def fill_turn(self, body: FrameBody, slot: int, has_spare_airtime: bool, now_us: int) -> None:
