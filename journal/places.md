@@ -58,7 +58,7 @@ The slow cases that remain are the uplink of a weak radio.
 
 **Repair.** In the live drill, a crew that had been cut off had one of four places 11 minutes after the heal, because answers went as fragments behind all else.
 Requested bulletins now use the same budget. In one run at 640 nodes, forked at the heal, 30 radios lacked six places and two roster changes.
-They had 30 of the 240 copies after 5 minutes and 95 after 8, and with the change 169 and 237.
+They had 30 of the 240 copies after 5 minutes and 105 after 8, and with the change 169 and 237.
 
 **Longer than a turn.** Such a bulletin goes in fragments: a relay starts with a random one, and its radio rotates them. Of six places of about 170 bytes, written in a storm on
 `district`, a repeater had three after 53 to 245 s and never the others. Now it has five after 3 to 43 s, and 95% of the radios have four after 61 to 268 s. That is still slow.
