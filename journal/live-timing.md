@@ -100,6 +100,34 @@ after boot p99 was 41 ms. A full frame costs a warm process 0.35 to 0.6 ms, half
 Decoding it while it is on the air could remove at most that half, which would still miss 20 ms, and
 would give the protocol a frame before its reception. It was not built.
 
+## Late frames on idle cores
+
+The audits at speeds 3.7 and 5 had 22% to 36% of their frames shifted, on idle cores. A log of each request's arrival showed
+that the nodes were only 5 to 15 ms late at the median. **The cause was an optimization from above:** the medium advanced at each frame's
+preamble lock, 46 ms after its request, which is 9 ms of real time at speed 5. That closed the slot, so every later sender of it was
+shifted by 46 ms or more, three times the guard time. The medium now advances only to a result: a frame's end, or a carrier sense.
+
+An idle machine with 32 cores, a cold start without faults, three runs alternately:
+
+| Shifted or dropped | Advance at the lock | Advance at the end (kept) |
+|---|---|---|
+| `district`, speed 5, 8 cores, 28 s | 17.2%, 16.3%, 16.6% | 0 of 390, 244 and 371 |
+| `millbrook`, speed 3.5, 45 s | 22.6%, 14.1%, 11.2% | 4.1%, 3.7%, 2.2% |
+
+`thousand` at speed 1 now has 0.5%, 0 and 0, against 8% to 23% in earlier runs. The lock's work now delays a frame's delivery, and
+more frames are received: on `millbrook` the lateness of receptions went from 5 to 9 ms at the median, and stayed near 30 ms at p99.
+
+**What is left is the disk.** About 450 nodes sync a turn at once, with two `fsync` each, which takes 20 ms at the median and 65 ms at p99.
+A node's timer waits for its sync, so requests are 70 ms late at p99. The shortest frame lasts 250 ms, so speed 3.5 is this
+disk's limit for 640 nodes. Most remaining shifts are 30 ms, behind a frame that ends that long after the next slot's start.
+In an audit of `district` at speed 5 on a busy machine, 0.4% were late before the faults, and 6.8% in all.
+
+| Also considered | Result |
+|---|---|
+| `O_DSYNC` instead of `fsync` for the commit count | 19 to 21 ms against 20 to 23 ms. That file system has no journal. Not kept. |
+| No sync of the commit count | It would halve the syncs, but a damaged log after a power loss could then go unnoticed. Not built. |
+| Holding all results for a fixed real time | It gives each request that much longer, and delays every reception as much. Not built. |
+
 ## What real power losses found
 
 - The checkpoint of the scenario's progress was not synced, on the guess that write-back would bound

@@ -282,3 +282,82 @@ program while other cores are free. I did not measure that cost, and did not kee
 - **Lookahead by slot.** Nodes transmit only at the start of a slot, which would allow one window for
   each slot instead of 12 a second. But any frame may move a node's clock, and with it all its slots,
   so the scheduler would have to track every node's phase.
+
+## Pinned grants, and the limits
+
+### The nodes' code
+
+A reception makes about 1,200 function calls, and after decoding no function has over 7% of its own. Each row is a replay of recorded
+grants, with old and new code running at once on one core, so that both see the same load. Equal code differed by under 1%.
+
+| Change, each added to those above | A relay's turn | A relay's reception | A radio's reception |
+|---|---|---|---|
+| Cache the code of a row's gap and header, as one key | -8% | -3% | 0 |
+| Separate keys; stop counting once rows exceed the frame; whole-array zone updates | -20% | -10% | -2% |
+| Fewer calls of `max`, enum lookups and constructors in `Presence` and the effects | -26% | -14% | -5% |
+
+- **Wrong guess:** `count_row_bits` was 55% of a turn, so I expected to halve the turn and gain 15 s. With the first key,
+  40% of the lookups missed. These changes and the pipe below gave 33.0, 35.7 and 32.8 times real time against 32.3, 34.1 and 24.4
+  on `millbrook --duration 600`: inside the range. Idle cores take other grants while a turn is built, so its length matters little.
+- The size of a set of rows need not rise with each row, so any search but the same bisection could change the frames.
+- Builds of Python 3.11 with profile-guided optimization took 6% (Debian) and 10% (conda-forge) less than this machine's, in one replay each.
+
+### The scheduler
+
+Nodes now write the reports without radio requests to one pipe, and the channel process waits in a selector. Its CPU time for 900 s
+fell from 15.6 and 14.9 s to 12.9 to 13.5 s.
+
+A model of the scheduler with 31 ideal cores took 14.6 ms for each simulated second, against 18 measured. In it, a longer shortest frame
+gave 14.4, a turn of 3 ms instead of 7 gave 13.9, and sends at a quarter of their cost 13.4. So lookahead was no longer the limit,
+and placement was: each grant waited 0.7 ms for a core while 40% of the cores were idle.
+
+One `millbrook` run switched between the variants every 30 simulated seconds, in random order. Milliseconds for each simulated second:
+
+| Variant, with its grants at once | Five runs on 32 idle cores |
+|---|---|
+| Placed by the kernel, 38 | 18.8, 18.5, 18.0, 18.8, 16.9 |
+| The same, 64 | 18.8, 18.5, 17.7, 18.8, 18.5 |
+| A core reserved for a spinning channel process, 40 | 17.3, 16.4, 16.1, 17.7, 16.7 |
+| Each node pinned for good, two grants for each core | 17.5, 18.2, 17.0, 18.2, 16.8 |
+| **Each grant pinned to the least busy core, and the channel process to its own, 45 (kept)** | 16.8, 16.1, 15.0, 16.1, 15.6 |
+| That, spinning | 15.7, 14.9, 14.9, 16.5, 15.0 |
+| That, with 29 or 62 grants | 15.7 to 16.9; 15.4 to 16.9 |
+
+A sixth run waited 216 core-seconds for its host, and had 25.9 and 22.8 for the first and the kept variant. Spinning gains 3% for a whole core.
+I had rejected pinning for fear of shared machines, without measuring it:
+
+| Three runs each | Placed by the kernel | Kept | Kept, with the channel process unpinned |
+|---|---|---|---|
+| 32 idle cores | 23.0, 19.0, 18.2 | 19.2, 16.0, 15.6 | 20.8, 16.6, 15.9 |
+| Beside one busy process | 21.2, 19.4, 19.9 | 21.0, 17.7, 20.7 | 23.5, 20.0, 24.4 |
+| Beside six | 24.1, 20.7, 26.8 | 26.1, 21.9, 26.3 | 28.7, 23.4, 29.4 |
+| 12 cores | 39.8, 33.2, 39.2 | 34.5, 31.9, 38.9 | 34.7, 34.6, 38.9 |
+
+So it gains 15% on an idle machine and loses up to 8% on a busy one. Fewer than 12 cores, and two pinned runs at once, were not measured.
+
+### Memory
+
+One radio of `thousand` after 3,900 s, compared page by page with an idle sibling:
+
+| Private pages, in MB | Before | After |
+|---|---|---|
+| Copied, and equal or with under 32 changed words: reference counts | 6.0 | 6.1 |
+| Copied and rewritten, or new: the node's objects, specialized bytecode and SQLite | 7.8 | 6.0 |
+| Libraries' data | 0.5 | 0.5 |
+
+The node had kept 64 decoded frames that only other nodes could use, and a map of channels for each member of the roster.
+Clearing the shared caches after each grant costs no measurable time: 18.2 against 18.0 ms. A compact copy of the roster, and fillers for
+more size classes, gained nothing; building the grid in the parent gained 0.2 MB and was not kept.
+
+### The marks
+
+Whole commands on 32 cores, alternately, with one hash for each case. Both sides run the protocol of `e2f2efc`.
+
+| Mark | Before | After | Limit | Distance |
+|---|---|---|---|---|
+| `millbrook`, 50 times; goal 100 | 34.6, 35.3, 42.6 | 35.7, 59.1, 49.8 | 1,680 core-seconds on 32 cores: 91 times. The channel process alone needs about 14 ms a second: 70 times | Met on an idle host only. The host was busy in the first runs: the batches with them waited 193 and 1,046 core-seconds for it |
+| In-process, 20 times | 5.1, 6.9, 7.0 | 5.6, 6.8, 8.2 | The nodes are 89% of the profile, so a free simulator gives 9 | 20 times leaves 125 µs for a reception and its share of timers, which take 300. With mypyc's 1.5 it would still miss |
+| `thousand`, 25 times | 19 to 26, earlier | 27.8, 35.0, 35.4 | 2,820 core-seconds: 54 times | Met |
+| `thousand`, 12 GB | 15.9, earlier | 13.8, 13.8, 13.7 | 6.6 GB are reference counts and libraries, and a node's objects are 2.7 MB | 1.8 GB. It needs rows and records in arrays |
+
+The goal of 100 times needs both a cheaper reception and a channel process that does not wake each node itself.

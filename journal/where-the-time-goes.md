@@ -61,6 +61,8 @@ turn, and no node can pass that slot meanwhile. The channel process is the next 
 
 ## What stands in the way
 
+These are the figures of `cf425511`. [Later ones](simulator-speed.md#the-marks) follow the pinning of grants.
+
 | Mark | Measured | Limit | Obstacle |
 |---|---|---|---|
 | `millbrook` on processes, 50 times (96 s) | 113.5 s | 61 s, and 11 s of start and check | 32 s of building turns, of which 55% encodes the rows 8 times to find how many fit; 30 s of sends from one process |
