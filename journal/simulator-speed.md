@@ -360,4 +360,10 @@ Whole commands on 32 cores, alternately, with one hash for each case. Both sides
 | `thousand`, 25 times | 19 to 26, earlier | 27.8, 35.0, 35.4 | 2,820 core-seconds: 54 times | Met |
 | `thousand`, 12 GB | 15.9, earlier | 13.8, 13.8, 13.7 | 6.6 GB are reference counts and libraries, and a node's objects are 2.7 MB | 1.8 GB. It needs rows and records in arrays |
 
+Three more pairs ran under the profiler, on a busier host: 36.9, 37.5 and 37.1 times before, and 48.4, 41.3 and 36.6 after. The old runs
+waited 67 to 94 core-seconds for the host, and the new ones 78, 374 and 720. Their times follow that. I do not know whether pinning
+causes those waits or met them by chance; a pinned grant cannot leave a core that the host has suspended. In the first pair, the
+nodes' time without a core fell from 1,358 to 589 core-seconds, and the wait for turns from 35 to 24 s. The sends rose from 36 to 43 s,
+and are now half of the simulation.
+
 The goal of 100 times needs both a cheaper reception and a channel process that does not wake each node itself.
