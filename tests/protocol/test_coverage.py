@@ -6,8 +6,10 @@ import pytest
 
 from cellmesh.protocol.access.coverage import Coverage
 from cellmesh.protocol.access.neighbours import Neighbour
+from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.core.records import POSITION, SITE, SITE_UNIT_M, Cell, Message
 from cellmesh.protocol.core.rows import TICK_MS, Form, Row
+from cellmesh.protocol.interface import BootContext
 from cellmesh.protocol.provisioning import Enrolment, NodeKind, provision_network
 from cellmesh.protocol.sync.record_spread import create_spread
 from cellmesh.protocol.sync.row_selection import RowSelector
@@ -85,6 +87,18 @@ def compute_send_value(relay, coverage, reader_zone, senders):
 def test_send_is_worth_more_toward_the_reader_than_away_from_it(relay, coverage):
     values = [compute_send_value(relay, coverage, zone, [OWN - 2]) for zone in (1, OWN + 1)]
     assert values[1] > 2 * values[0]
+
+
+def test_preference_for_messages_raises_the_value_of_a_send(relay, coverage):
+    value = compute_send_value(relay, coverage, OWN + 1, [OWN - 2])
+    boot = BootContext(relay.provisioning, {}, random.Random(1), 0, {"prefer": "messages"})
+    relay.context = NodeContext(boot)
+    assert compute_send_value(relay, coverage, OWN + 1, [OWN - 2]) > 1.5 * value
+
+
+def test_unknown_preference_is_refused(relay):
+    with pytest.raises(ValueError, match="prefer=rows"):
+        NodeContext(BootContext(relay.provisioning, {}, random.Random(1), 0, {"prefer": "rows"}))
 
 
 def test_send_is_worthless_once_the_repeaters_on_both_sides_have_sent(relay, coverage):

@@ -21,8 +21,16 @@ _ENCODER = msgspec.msgpack.Encoder()
 
 class NodeContext:
     def __init__(self, boot: BootContext) -> None:
-        if boot.options:
-            raise ValueError(f"invalid protocol option: unknown key {next(iter(boot.options))!r}")
+        for key, value in boot.options.items():
+            if key != "prefer":
+                raise ValueError(f"invalid protocol option: unknown key {key!r}")
+            if value not in ("positions", "messages"):
+                raise ValueError(
+                    f"invalid protocol option: prefer={value} is not positions or messages"
+                )
+        # Repeaters then repeat messages more. It gains about 2 s of their p99, and is off because
+        # positions get 12 s staler. Use it in a wide valley; see journal/overload.md.
+        self.prefers_messages = boot.options.get("prefer") == "messages"
         self.provisioning = boot.provisioning
         self.network = boot.provisioning.network
         self.radio = self.network.radio

@@ -16,6 +16,7 @@ from cellmesh.protocol.core.store import RecordStore
 UNIT_READER_SHARE = 0.03  # A send that is the first to reach this share of the readers is worth 1,
 UNIT_REPEATER_COUNT = 1.5  # and so is one that is the first to reach so many repeaters.
 READER_COUNT_EXPONENT = 0.2  # Each reader that misses a message sends a request.
+PREFERRED_WEIGHT = 2
 RECEIPT_WEIGHT = 0.3  # Of a receipt's reader, who already knows that a relay has the message.
 AHEAD_SHARE = 0.2  # A zone to which no sender was as near counts so much, in range or not.
 UPSTREAM_REPEATER_MISS_SHARE = 0.1
@@ -69,6 +70,7 @@ def create_spread(
     positions = store.cells[POSITION]
     authors, readers = [record.owner], list(list_recipients(context.network, record.recipient))
     weight = max(1, len(readers)) ** READER_COUNT_EXPONENT
+    weight *= PREFERRED_WEIGHT if context.prefers_messages else 1
     if isinstance(record, Receipt):
         authors, readers, weight = readers, authors, RECEIPT_WEIGHT
     points = [complex(*cell.value) for each in readers if (cell := positions[each]) is not None]
