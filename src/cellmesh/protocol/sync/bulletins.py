@@ -7,7 +7,7 @@ with the same one. So they travel whole, within budgets. See journal/places.md.
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import SECOND_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
-from cellmesh.protocol.core.records import SIGNED_KINDS, Cell, Message, Record
+from cellmesh.protocol.core.records import SIGNED_KINDS, Cell, Record
 from cellmesh.protocol.sync.fragments import MIN_FRAGMENT_SIZE_BYTES
 from cellmesh.protocol.values import PLACE_KINDS
 from cellmesh.protocol.wire.frame_codec import encode_record
@@ -19,12 +19,6 @@ TURN_CAPACITY_COUNT = 1.5
 # A radio sends about five frames in the first minute, and then one in this time.
 FRAME_INTERVAL_US = 60 * SECOND_US
 FRAME_WEIGHT = 5
-# Messages follow in such frames once they have waited this long: a short one, and any others.
-STALL_US = 240 * SECOND_US
-LONG_STALL_US = 45 * SECOND_US
-WINDOW_BODY_SIZE_BYTES = 32
-STALLED_WEIGHT = 0.15
-QUIET_US = 20 * SECOND_US
 FRAGMENT_HEADER_SIZE_BYTES = 11  # At most, with its age.
 
 
@@ -41,47 +35,28 @@ def list_offsets(context: NodeContext, record: Record, free_bits: int) -> list[i
 
 
 class BulletinUplink:
-    """A radio also sends bulletins and stalled messages in turn slots, which hold most whole."""
+    """A radio also sends its pending bulletins in turn slots, which hold most of them whole."""
 
     def __init__(self, context: NodeContext, grid: SlotGrid, state: NodeState) -> None:
         self._context = context
         self._state = state
         self._is_enabled = grid.lane_count >= 2 and not context.is_repeater
         self._repaid_us = 0  # Each frame adds an interval.
-        self._quiet_us = 0  # No stalled message is sent before this.
         self._fragment_count = 0
 
     def has_records(self) -> bool:
-        return self._is_enabled and any(
-            is_bulletin(each) or isinstance(each, Message)
-            for each in self._state.unacknowledged.values()
-        )
-
-    def note_heard_frame(self, now_us: int) -> None:
-        """Take another radio's call frame. However many wait, each area then has few of them."""
-        self._quiet_us = now_us + QUIET_US
+        return self._is_enabled and any(map(is_bulletin, self._state.unacknowledged.values()))
 
     def draw_records(self, kind: SlotKind, now_us: int) -> list[Record]:
         """Return the records of a call frame in a slot of `kind`, if any."""
         if kind is not SlotKind.TURN or not self.has_records():
             return []
         rng, debt_us = self._context.rng, max(0, self._repaid_us - now_us)
-        bulletins = list(filter(is_bulletin, self._state.unacknowledged.values()))
-        weight = FRAME_WEIGHT if bulletins else STALLED_WEIGHT
-        records = bulletins or self._list_stalled_messages(now_us)
-        if not records or rng.random() >= weight / (1 + debt_us / FRAME_INTERVAL_US) ** 2.5:
+        if rng.random() >= FRAME_WEIGHT / (1 + debt_us / FRAME_INTERVAL_US) ** 2.5:
             return []
         self._repaid_us = now_us + debt_us + FRAME_INTERVAL_US
-        return rng.sample(records, len(records)) if bulletins else records
-
-    def _list_stalled_messages(self, now_us: int) -> list[Record]:
-        """A weak radio loses each busy window, and a long message or a backlog needs many."""
-        state = self._state
-        messages = [each for each in state.unacknowledged.values() if isinstance(each, Message)]
-        is_long = len(messages) > 1 or len(messages[0].body or b"") > WINDOW_BODY_SIZE_BYTES
-        age_us = now_us - max(0, state.store.get_created_us(messages[0]))
-        is_stalled = age_us > (LONG_STALL_US if is_long else STALL_US) and now_us > self._quiet_us
-        return list(messages) if is_stalled else []
+        records = list(filter(is_bulletin, self._state.unacknowledged.values()))
+        return rng.sample(records, len(records))
 
     def choose_offset(self, record: Record, free_bits: int) -> int:
         """Take a drawn record that exceeds its frame. Its fragments rotate, and count as one."""

@@ -209,8 +209,6 @@ class Gossip:
             self._peers.receive_frame(frame, margin_db, now_us)
             self._records.spread_changes(now_us)
         elif frame.items or not origin.is_turn or sender in self.grid.initial_colours:
-            if CallMarker in map(type, frame.items[:1]) and sender not in self.grid.initial_colours:
-                self._bulletins.note_heard_frame(now_us)
             self._peers.note_sender(sender, margin_db, now_us)
             self._dispatcher.receive_items(frame, margin_db, now_us)
             if self._dispatcher.needs_review:
