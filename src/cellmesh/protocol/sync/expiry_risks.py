@@ -23,8 +23,7 @@ MAX_AGE_STEPS = 12  # Also stands for no evidence.
 SINGLE_PATH, PARALLEL_PATHS = range(2)
 DOUBLING_STEPS = np.array([[1.5], [1.0]])
 MISS_SHARE = 0.63  # Of the weakest readers, in one turn.
-HEARTBEAT_GAIN = 0.8  # From this risk, an owner gets a heartbeat row of its own.
-MAX_SET_GAIN = 1.4  # Of one owner, toward the price of a set.
+HEARTBEAT_GAIN = 1.4  # From this risk, an owner gets a heartbeat row of its own.
 UNHEARD_RISK = 0.5  # Of an owner without evidence, whose first row will go out as a new fix.
 
 

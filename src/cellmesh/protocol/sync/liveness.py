@@ -13,7 +13,7 @@ from cellmesh.protocol.context import PORTABLE_DECIMALS, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.sync.expiry_risks import (
-    MAX_SET_GAIN,
+    HEARTBEAT_GAIN,
     PARALLEL_PATHS,
     SINGLE_PATH,
     ExpiryRisks,
@@ -185,7 +185,7 @@ class Liveness:
         frame_step = body.origin.time_us // LIVENESS_STEP_US
         audience, best_gain, max_gain, best_choice = SINGLE_PATH, MIN_GAIN_PER_BIT, np.inf, None
         if self.has_parallel_paths:  # A few owners at a high risk do not pay for a whole set.
-            audience, best_gain, max_gain = PARALLEL_PATHS, PARALLEL_GAIN_PER_BIT, MAX_SET_GAIN
+            audience, best_gain, max_gain = PARALLEL_PATHS, PARALLEL_GAIN_PER_BIT, HEARTBEAT_GAIN
         for step in range(max(0, frame_step - MAX_AGE_STEPS + 1), frame_step):
             set_steps = np.where(steps < step, -1, step)
             gains = self.risks.compute_gains(audience, set_steps, frame_step).clip(max=max_gain)
