@@ -82,6 +82,23 @@ the latter could not give an order. Hence the SOS button and the text commands.
 On 640 nodes, a dismissed emergency did not alarm again within 400 s of its radio's return. The alarm waited for the node to vouch for the cell;
 it now needs only evidence of the radio.
 
+### Every feature through every interface
+
+`python -m benchmarks.fire_day SCENARIO OUTPUT_DIRECTORY` gives the CLI, the Python client, a page in Chromium and the Meshtastic library one radio each. Each writes, and the other three wait.
+These runs are of `millbrook` at speed 1 on three cores, with three repeaters killed, a crew cut off and about 95 replies. In each, the mesh warned for minutes that up to a third of its frames were late.
+Neither run of 0.5.0 had requested bulletins yet, and the first reserved the window for 6 to 12 rounds.
+
+| Seconds until another interface shows | 0.4.0 | 0.5.0, first run | Second run |
+|---|---|---|---|
+| An urgent message, 24 pairs | 6 to 193, 2 never | 4 to 21 | 3 to 23 |
+| An emergency, 12 pairs | 2 to 21 | 1 to 9 | 2 to 18 |
+| An order, 12 pairs | 9 to 81 | 6 to 26 | 6 to 79 |
+| 95% of its confirmations, two orders at once | Never | 247 to 306 | 311 to 326 |
+| A place, 12 pairs | 2 to 847, 4 never | 4 to 37 | 2 to 33 |
+| An added, renamed or revoked radio, 9 pairs | 77 to 538, 6 never | 13 to 86 | 8 to 107 |
+
+The drill showed that Meshtastic clients had no sign of a revocation, and that a radio which was cut off or wiped gets missed places and emergencies only after minutes.
+
 ## Gateways
 
 A gateway logs each cell's highest version, and deletes a place only on a later write. Comparing lists would have deleted every hazard from the phones

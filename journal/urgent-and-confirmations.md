@@ -59,6 +59,8 @@ Around the chosen weights the result is flat: some forty variations stayed betwe
 | Fewer frames; a receipt ends a call; turns order calls by exposure, not in a round robin of owners | 156 | 11, 22, 44 | 4 |
 
 The last row also had a newer transport. What remains is mostly four or more calls within 10 s: a turn holds three, and the window one.
+On a valley that no search had used, the final code took 12, 20 and 26 s over 78 calls. On `mayday`, cut to 2,200 s, the slowest calls of seeds 1 to 3 took 20, 19 and 24 s,
+with the longer reservation.
 Two things failed on the way. A radio's frame that also carried calls which the relays had made its neighbours carry those too.
 And when every node's reservation ended in one round, 63 senders took the next window, so each node draws its length.
 
