@@ -172,7 +172,7 @@ class Owner:
                 self._context.emit_event(CellAcknowledged(create_copy(self._context.network, cell)))
 
     def note_clock(self, was_set: bool) -> None:
-        """Stamp this boot's writes with their times on the present clock, and date earlier ones.
+        """Stamp each write that can be dated with its time on the present clock.
 
         A stamp that may have been sent stays unless it lags by more than wall clocks differ.
         """
@@ -186,12 +186,14 @@ class Owner:
             if (time_us := self._find_write_time_us(kind)) is None:
                 continue
             resolution_ms = TICK_MS if kind in ROW_KINDS else SECOND_MS
-            if kind not in self._boot_writes_us:
-                # Below that boot's later writes, whose clock may lag this one by the margin.
+            if time_us < 0:
+                # Below that boot's later writes, whose clock may lag this one by two margins.
                 boot_us, time_us = time_us - own.uptime_us, time_us - WALL_MARGIN_US
                 own.max_stamp = self._clock.compute_stamp(time_us, resolution_ms, boot_us)
-                continue
-            stamp = self._clock.compute_stamp(time_us, resolution_ms)
+                time_us -= WALL_MARGIN_US
+                stamp = self._clock.compute_stamp(time_us, resolution_ms, time_us) - 1
+            else:
+                stamp = self._clock.compute_stamp(time_us, resolution_ms)
             if stamp > own.stamp + margin_ms:
                 self._restamp_cell(kind, stamp)
 
