@@ -72,7 +72,7 @@ With most of these fixes, 10,000 seeds from 7200000 to 7249999 gave 11 wrong ans
 
 | Seeds | Cause |
 |---|---|
-| 7201874 | Fixed: see [below](#provisional-writes) |
+| 7201874 | Open: see [below](#provisional-writes) |
 | 7202233, 7220533, 7221630, 7222067, 7230102 | A wiped sender's new message overtook one that no node on its path knew of, and the reset notice followed. The overtaken one had not arrived when the run ended. In two, only a radio held it for over 1,000 s. In three, the reader held it behind a lost predecessor, and other senders' repair kept extending the wait. With a final quiet of 3,000 s none fails, and six seeds that ended with an undelivered message converge within 1,000 s |
 | 7220207 | A gap notice after the timeout, while a connected radio held 40 of a wiped sender's backlog. Why it did not supply them is not traced |
 | 7210838 | A gap notice with a connected holder. Not traced |
@@ -92,7 +92,8 @@ A disk with a write that no contact has followed looks the same after a restart 
 | Ancestors in each version | Rows have no room, and every stored hash changes |
 | **A receipt for each overwritten write, sent with the cell** | Chosen. Receipts have keys of their own, an acknowledgement and a code. Whoever has a text's successor has the receipt |
 
-The owner no longer raises an earlier boot's write in advance; doing so only with a wall clock still failed when that had stepped back (7201874). It raises it just above each earlier-dated version that arrives without that write's receipt.
+The owner no longer raises an undated write to its boot time in advance. It raises it just above each version that arrives without that write's receipt.
+Doing the same for a dated write fixed 7201874, where the wall clock had stepped back, and was reverted: the page of a radio that was cut off then kept its lost disk's "all clear" over a later "need help".
 A row has no receipts, so for a row cell the owner waits 60 s for them. We first waited for a holder to return the cell as a record, but a wiped neighbour had it from a row, and no receipt. Only boots without a wall clock make receipts for row cells; otherwise every start would send two.
 
 Three mistakes on the way. We first put the receipts before each fragment, which left no room in a window, and 3 of 800 statuses never left their radio; a record and its attachments are now split as one.

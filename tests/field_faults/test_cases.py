@@ -129,7 +129,6 @@ def test_slow_modem_acknowledges_messages_within_two_minutes(start_case):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-stale-copies.md")
 def test_slow_modem_leaves_no_copy_stuck(tmp_path):
     """A stuck copy depends on the seed, so a single one could pass by chance."""
     scenario = load_scenario(CASES_DIRECTORY / "slow_modem")
@@ -137,9 +136,7 @@ def test_slow_modem_leaves_no_copy_stuck(tmp_path):
     for seed in range(1, 25):
         mesh = Simulation(RunSetup(scenario.replace_seed(seed)), tmp_path / str(seed))
         counts.append(len(mesh.finish().stuck_copies))
-    if counts.count(0) < 18 or max(counts) > 20:  # The open bug explains only a few.
-        pytest.fail(f"stuck copies by seed: {counts=}")
-    assert not any(counts)
+    assert not any(counts), f"{counts=}"
 
 
 def test_last_writes_before_a_shutdown_are_shown_before_the_owner_is_gone(settled_mesh):

@@ -136,15 +136,8 @@ def test_wiped_node_retains_a_message_that_arrives_after_the_ring(
     assert read_texts(mesh, "ben") == [LAST_TEXT]
 
 
-def list_seed_marks(seed):
-    open_bug = pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="journal/repair.md#open"
-    )
-    return [pytest.mark.slow] * (seed != 5) + [open_bug] * (seed == 30)
-
-
 @pytest.mark.parametrize(
-    "seed", [pytest.param(seed, marks=list_seed_marks(seed)) for seed in range(32)]
+    "seed", [pytest.param(seed, marks=[pytest.mark.slow] * (seed != 5)) for seed in range(32)]
 )
 def test_repair_ends_after_disks_are_lost_during_two_rings_of_messages(
     start_mesh, monkeypatch, seed

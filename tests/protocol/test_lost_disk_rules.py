@@ -316,6 +316,7 @@ def test_restored_status_is_ordered_against_a_write_one_second_from_it(ana, ben,
     assert ben.get_cell(ana, STATUS).value == ("other" if is_successor else "on the disk")
 
 
+@OPEN_BUG
 def test_restored_status_yields_to_its_successor_after_the_wall_clock_went_back(ana, ben):
     ana.wall_clock_error_s = 24 * HOUR_S
     ana.boot({}, is_clock_set=False)
