@@ -1,9 +1,63 @@
 # The release check
 
 A reader who wrote none of the product's code listed its promises, and checked each against a record of live meshes under faults.
-**The released code, `af30bc7`, fails the audit at 160 and at 640 nodes.** Each figure is of one run.
+**The final protocol code of 0.5.0, `23982b5`, passes the audit at 160 nodes, and fails it at 640.** Each figure is of one run.
 
-## Results on the released code
+## Results on 0.5.0
+
+The commands are `python -m audit district --seed 11` and `python -m audit millbrook --seed 12`, with `--speed`. The limits, the workload and the faults
+are those of 0.4.0. A frame is late if the channel shifted or dropped it. All runs shared a 32-core machine with other work.
+
+| Code | Nodes | Speed, cores | Late frames | Acknowledged deliveries missing after 120 s, 600 s | False gone | Other failing findings | Pairs unconverged at 600 s |
+|---|---|---|---|---|---|---|---|
+| `e2f2efc`, 0.4.0 | 160 | 2.5, 5 | 28% | 1,540, **255** of 8,468 | 0 | 2 messages overtaken before a reset notice | 2,877 of 5,120 |
+| `5631e58`, with the channel's fix | 160 | 3, 5 | 1.3% | 1, 0 of 8,525 | 0 | 1 such message, at 2 readers | 2 of 5,120 |
+| `6f58972`, with the notice's fix | 160 | 1.5, 5 | 1.5% | 146, 0 of 8,669 | 0 | None | 18 of 5,120 |
+| `6f58972` | 640 | 1.7, the same 5 | 19% | 8,080, **1,423** of 67,043 | **40** | 1 message and 2 cells of wiped owners not delivered | 19,515 of 20,480 |
+| **`23982b5`** | 160 | 3, 32 shared | 1.2% | 4, 0 of 8,521 | 0 | None | 1 of 5,120 |
+| **`23982b5`** | 640 | 3.5, 32 shared | 8.4% | 7,274, **801** of 69,763 | **3** | 1 message and 2 cells of wiped owners not delivered | 19,607 of 20,480 |
+
+A pass does not mean that the timing promises hold. At 160 nodes, every observer had a copy over 60 s stale before any fault, and copies converged
+after 129 s at the median and 592 s at worst. At 640 nodes, telemetry was 882 s stale at the median before any fault, and the map did not converge.
+
+In the last run, each missing delivery's message was on a repeater, and 716 of the 801 readers held the body and waited for a predecessor. One message of the busiest
+sender accounts for 565: it was sent at 2,710 s, and acknowledged 10 s after the end. The three false gone reports concern one wiped radio.
+That radio still lacked its own **active emergency** and its place 27 minutes after its boot, although other nodes held both.
+
+**Wrong guess: a lower speed makes few frames late.** Speed 2.5 had as many as speed 5, on a host that lost 37% of its CPU time to other guests.
+The virtual replay of that record had 1 delivery missing after 120 s, against 1,540 live. The channel resolved each frame at its lock, so it shifted any
+sender of the same slot that was a few real milliseconds later. Deferring that took the shifted share from 19% and 14% to 3% and 5%, in alternating runs of 100 s.
+So most of the failure at 160 nodes was the [live channel's](live-timing.md), not the protocol's. At 640 nodes the protocol fails in virtual time too.
+
+### The findings, traced
+
+The nodes' databases show who held each record at the end. **No acknowledged data was lost in a traced case.**
+
+| Finding | Cause | Verdict |
+|---|---|---|
+| A message overtook one of a lost disk before any reset notice, at 160 and 640 nodes | The reader got it by repair, minutes after other nodes had written `FORK`, and no sender attached that cell. One reader even held `LOSS`, which the inbox ignored. Four nodes reproduce it. The record of the first such finding at 160 nodes was gone; two later runs repeated it with the same message. | A wrong answer, fixed |
+| Five acknowledged messages of wiped senders in no inbox | Each was on 206 to 637 disks. Four recipients never got the body. One held it, and waited 830 s for a header that all 40 repeaters had. | Delayed for over 39 minutes |
+| Four acknowledged cells not back at their wiped owners | Each was on about 630 disks. The two owners had 101 and 110 of about 196 cells, 27 minutes after their last boot. | Delayed |
+| A gap notice for a message that its reader held, in the replay at 640 nodes | The reader lacked the walk-in sender's identity. No request for it was answered, and it gave up although no relay was seen to lack it. | A wrong answer, fixed |
+| A gone report without the last status | The reader was partitioned, and its 900 s timeout expired 5 s into the owner's stop. | The audit was wrong |
+| `gone_forgotten` | The reader had not restarted. True evidence of a later boot, which had ended meanwhile, withdrew the report. | The audit was wrong |
+| A wiped owner showed its earlier place, in another run at 160 nodes | The later write was pending at the wipe, and no observed repeater had it for 6 more minutes. | Undecidable; the audit still fails such a run |
+
+Both corrections of the audit have tests on each side of their conditions, and a second reader checked them.
+
+### Why deliveries are missing at 640 nodes
+
+The replay of the 0.4.0 record in virtual time, at `e2f2efc`, lacks 7,220 deliveries when quiet begins, 3,591 after 120 s and 277 after 600 s. It has 860 false gone reports.
+
+- **Messages stall among the repeaters.** When quiet begins, 2,660 deliveries wait for 11 channel messages that under half of the repeaters hold. Another 2,166 have their body, and wait for a predecessor.
+- **The requests for those congest the uplink.** Repeaters capture 73% of the reports before the faults, and 38% after the restart of all nodes. A window has 20 senders.
+  **Wrong guess:** that readers request what only the sender has. Of 7,106 requests, 0.3% did, and 69% asked for what under half of the repeaters held.
+- **A backlog does not drain.** One sender had passed on 71 of its 136 messages at the end. At `6f58972`, live, the busiest sender still had only four acknowledged in 600 s of quiet.
+- **Rows get 4% to 7% of the turns' bits,** also in quiet, where confirmations take 18% and liveness sets 19%.
+
+## Results on 0.4.0
+
+The code is `af30bc7`.
 
 | Figure | `district`, seed 11, speed 5, 8 idle cores | `millbrook`, seed 12, speed 3.7, 32 mostly idle cores |
 |---|---|---|
@@ -19,10 +73,9 @@ A reader who wrote none of the product's code listed its promises, and checked e
 | Reader and owner pairs unconverged after 600 s | 2,771 of 5,120 | 20,116 of 20,480 |
 | `faults`: message delay p50, urgent delay p99 | 34 s, 20 s | 235 s, 37 s |
 
-These findings were not traced. The audit cannot tell a lost message or cell from one that a holder has not passed on yet.
-Both speeds make frames late even on idle cores, so the live figures are pessimistic; no audit ran at speed 1. In virtual time, the replay of an earlier
-`millbrook` record at `3448df9` delivered 99.8%, but had 4,449 false gone reports and a position staleness p95 of 63 minutes. So late frames probably
-explain most of the missing deliveries, but the protocol itself fails to recover the map.
+The audit cannot tell a lost message or cell from one that a holder has not passed on yet; [the databases can](#the-findings-traced).
+In virtual time, the replay of an earlier `millbrook` record at `3448df9` delivered 99.8%, but had 4,449 false gone reports and a position staleness p95 of 63 minutes.
+The following checks were not repeated for 0.5.0 by this reader.
 
 | Other check | Result |
 |---|---|
@@ -113,7 +166,7 @@ From `61e9d11` to `8eba59e`, these became weaker:
 | `test_full_row_of_a_stationary_radio_keeps_its_size` | Its baseline grew from the first 60 ticks to the first 120. It still shows that the size is bounded. |
 | `test_replayed_value_yields_to_the_current_one_and_repeats_no_message` | The message may now take the 120 s too. It is stricter on duplicates. |
 
-From `8eba59e` to the release:
+From `8eba59e` to 0.4.0:
 
 | Change | Verdict |
 |---|---|
@@ -129,5 +182,23 @@ From `8eba59e` to the release:
 | Two tests of wiped owners accept `last_known` at the owner | They follow the fix above. Other readers must still show the value. |
 | The planted defect "keep an end in force" is marked as only delaying | Weaker: the fault search no longer has to find a wrong answer for it. |
 | The mistyped recipient's test expects a flag instead of an end of `pending` | As strict, for another design. |
+| `test_implosion_reports_no_running_radio_gone`, a new expected failure | It weakened nothing, but allowed 100 reports where 9 were measured. The bound is now 20. |
+| `test_slow_modem_leaves_no_copy_stuck` | It stopped at its first failing seed, and so hid any regression. It now runs all 24, and fails above 6 seeds or 20 copies. |
+
+From 0.4.0 to 0.5.0:
+
+| Change | Verdict |
+|---|---|
+| Checker: a gap notice is not avoidable through a holder that was connected under 120 s ago, and from which no chain of receptions has reached the reader | Weaker, and justified: the checker accepts the same inputs in a run where the holder never returns. A one-second break of the path also counts as a return. Its author reports that two planted defects are still found. |
+| Checker: the range of a gap notice no longer depends on the order of the addresses | A fix of the checker, with the same rule. |
+| Checker: a roster change excuses no earlier skip, nor a delivery that was open for 120 s | Stricter. |
+| `assert_ordered_or_announced` | Weaker. It takes its expectation from the message's own links, so a message that is in order may be marked "order unknown". |
+| `test_notice_reserves_a_window_for_the_last_status` | Slightly weaker: the notice may move to an extra frame if the report has no room for both. |
+| `test_limited_group_without_a_repeater_delivers_every_message` | Stricter than in 0.4.0, and still an expected failure: 96 seeds, no false gone report, and at most 12 incomplete seeds. It passed on 16 seeds in between, by chance; 3 of 96 fail. |
+| `test_long_messages_cross_eight_limited_repeaters` | Stricter: seed 1 must pass. |
+| New expected failures: that line in five minutes, and the slow modem's acknowledgements in two | They replace no assertion. Neither has an upper bound, so neither detects a regression of its delay. |
+| Five tests force a precondition that had depended on the seed: two of confirmations, two of shutdown notices, one of advertisements | As strict. |
+| Tests of lost disks expect a reset notice after `LOSS`, the notice before the message, and the later status | Stricter, and one expected failure now passes. |
+| `test_coverage.py` | It follows the replaced design. Its fixture now has the real unit of a site. |
 
 The other changes are new tests, stricter ones, or follow a changed interface.
