@@ -1,7 +1,8 @@
 # The release check
 
 A reader who wrote none of the product's code listed its promises, and checked each against a record of live meshes under faults.
-**The final protocol code of 0.5.0, `23982b5`, passes the audit at 160 nodes, and fails it at 640.** Each figure is of one run.
+**At `23982b5`, 0.5.0 passes the audit at 160 nodes, and fails it at 640.** `1186dde` then changed how an owner dates an earlier boot's write, and was not audited.
+Each figure is of one run.
 
 ## Results on 0.5.0
 
@@ -22,7 +23,7 @@ after 129 s at the median and 592 s at worst. At 640 nodes, telemetry was 882 s 
 
 In the last run, each missing delivery's message was on a repeater, and 716 of the 801 readers held the body and waited for a predecessor. One message of the busiest
 sender accounts for 565: it was sent at 2,710 s, and acknowledged 10 s after the end. The three false gone reports concern one wiped radio.
-That radio still lacked its own **active emergency** and its place 27 minutes after its boot, although other nodes held both.
+That radio still lacked its own **active emergency** and its place 27 minutes after its boot, although all 639 other nodes held both. The undelivered message of a wiped sender was on 623 disks.
 
 **Wrong guess: a lower speed makes few frames late.** Speed 2.5 had as many as speed 5, on a host that lost 37% of its CPU time to other guests.
 The virtual replay of that record had 1 delivery missing after 120 s, against 1,540 live. The channel resolved each frame at its lock, so it shifted any
@@ -199,6 +200,9 @@ From 0.4.0 to 0.5.0:
 | New expected failures: that line in five minutes, and the slow modem's acknowledgements in two | They replace no assertion. Neither has an upper bound, so neither detects a regression of its delay. |
 | Five tests force a precondition that had depended on the seed: two of confirmations, two of shutdown notices, one of advertisements | As strict. |
 | Tests of lost disks expect a reset notice after `LOSS`, the notice before the message, and the later status | Stricter, and one expected failure now passes. |
+| `test_writes_from_while_no_gateway_ran_are_shown_with_their_fix_time` | Weaker. It now waits for the position before the stop, and so avoids the case that failed: a position that arrives only in a shutdown notice has no fix time. |
+| `test_restored_status_yields_to_its_successor_after_the_wall_clock_went_back` | New, and an expected failure since `1186dde` undid its fix. That wrong answer is open again, and is a known issue. |
+| The slow modem's stuck copies and seed 30 of the two rings lost their expected failures | Stricter. |
 | `test_coverage.py` | It follows the replaced design. Its fixture now has the real unit of a site. |
 
 The other changes are new tests, stricter ones, or follow a changed interface.
