@@ -18,7 +18,7 @@ from cellmesh.simulation.setup import RunSetup
 SEEDS = (1, 2, 3)
 DURATION_S = 3000
 MAX_RATIO = 1.2
-BASELINES_S = {("message_delay_s", "p99"): 34, ("position_staleness_s", "p95"): 211}
+BASELINES_S = {("message_delay_s", "p99"): 30, ("position_staleness_s", "p95"): 211}
 
 
 def run_seed(seed):

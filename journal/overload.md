@@ -5,6 +5,7 @@ Earlier ablations removed one feature at a time and found no cause. This time ev
 
 **Questions for many machines.** An hour of 640 nodes takes 50 core-minutes, and shortened runs had hidden the regression. Which variants below are better on whole hours?
 Do 10,000 fresh seeds of the fault search show a wrong answer? What are the final figures on three seeds, the slow tests and the random streams?
+Are `implosion`'s false gone reports more frequent than in 0.4.0, on four more seeds?
 
 ## What the frames showed
 
@@ -49,8 +50,36 @@ The [benchmarks](../docs/benchmarks.md) have the final figures. One change at a 
 | Share | `churn`: position p95; catch-up p99 | `morning` |
 |---|---|---|
 | 0.3 | 1,232 to 1,539; 570 to 727 | 586; 419 |
-| **0.22** | See the benchmarks | |
+| **0.22** | 1,061 to 1,161; 580 to 670 | 468 to 518; 480 |
 | 0.15 | 703, 760; 1,106, 1,343, and deliveries missing at the end | 371; 698 |
+
+## The frontier between messages and positions
+
+`millbrook`, seeds 1 to 3. The last row is `--option prefer=messages`. It is off because message delay may not be bought with staleness. A variant like it took `wide` from 58 and 67 s to 38 and 44 s.
+
+| Variant | Message p99 | Position p95 |
+|---|---|---|
+| **0.5.0** | 28, 27, 32 | 216, 224, 198 |
+| Turns of 121 B instead of 132 B, on an earlier build | 32, 34, 26 | 230, 239, 216 |
+| Turns of 110 B, the same | 26, 27, 34 | 275, 272, 253 |
+| Readers weigh twice as much | 26, 27, 28 | 218, 243, 207 |
+
+## False gone reports
+
+They come in clusters, of one reader each, so the counts are noisy. But **0.5.0 has more than 0.4.0** on these two scenarios, and the cause is not isolated.
+
+| | `implosion`, seeds 1 to 7 | `churn`, seeds 1 to 3 |
+|---|---|---|
+| 0.4.0 | 0, 9, 1, 0, 0, 2, 0 | 0, 0, 0; its sweeps had 0 to 4 |
+| 0.5.0 | 16, 2, 16, 0, 0, 7, 1 | 1, 3, 0 |
+
+| Setting, on builds in between | `churn` | `implosion` |
+|---|---|---|
+| Risks rise a minute earlier | 1, 0, 0, with positions of 1,569 to 1,705 | |
+| That, and a weak reader misses 50% of the turns | 0, 3, 0 | |
+| A weak reader misses 72% | 5, 0 | 0 |
+| Heartbeats from a risk of 0.8 | 0, 1, 0 | 6, 29 |
+| That, with the sets as before | 0, 1 | 6, 4 |
 
 ## Three models, and what they ruled out
 
@@ -71,7 +100,7 @@ Two replay a run's receptions with another choice of rows or messages; for the p
 | Older messages first, and dropping a message at its receipt | `mayday` 358 s against 381 s, `surge` staler |
 | A retry skips a window while turns are full | A fifth fewer frames in windows, but `surge` 123 and 128 s against 152 and 112 s |
 | A still position's weight grows with its age | `morning`'s map fills 15% sooner, but `millbrook` has 235 and 250 s |
-| A weak reader is taken to miss 72% of the turns | Liveness 15% of `churn`'s turns instead of 11%; false gone 5 and 0 against 1 and 1 |
+| A stalled message is also sent in turn slots, as places are (`ad24439`) | `surge` 128 and 163 s against 162 s. The audit's replay had 609 false gone reports instead of 0 |
 
 **Wrong guesses.** That peer repair or direction had caused the regression; both only added to a loop that was already there. That the unit would matter much: sends for each message did not change with it.
 

@@ -137,3 +137,8 @@ A backup that is more than three overwritten provisional writes of a cell old ca
 Of the 25, the search found 20 within 100 `tiny` seeds. Our new rule had hidden one, by repeating its bound; without that it is found by seed 61. Two needed a message that turns up after a later
 one, which the faults seldom made: with the new fault `hide_message`, they take 63 and 83 seeds. An end that stays in force shows only as a missed convergence, after 50 seeds.
 **A mesh clock that is forgotten at a restart was not found** in 159 seeds, 59 of them with unset wall clocks: it needs two more lost disks to show. The default tests catch it.
+
+## The last search
+
+10,000 fresh seeds on 0.5.0 gave 6 wrong answers, none of them traced: `avoidable_gap_notice` in 8001999, 8101534 (also out of order) and 8401655, `loss_without_gap_notice` in 8301997 and 8401596,
+and `false_gone` in 8200764.
