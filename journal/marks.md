@@ -40,3 +40,10 @@ Figures are of 0.5.0, in seconds, on the worst of three seeds. A limit is that o
 | Catch-up on `morning`, `churn` | 480/300, 670/180 | Each new radio needs about 40 kbit, and answers have about 280 bit/s | The budget of answers trades it for positions |
 | Convergence on `settle`, `district` | never/400, never/120 | Every reader needs every last telemetry. On `settle` that is 640 full rows of about 50 bits at 13 sends, 350 s of all turns, after a cycle of reports (derived) | [Summaries of rows](bug-slow-convergence.md). Large meshes do not converge in their quiet period |
 | False gone on `churn`, `implosion` | 3/0, 16/0 | A reader that is cut off with evidence over 510 s old cannot know. Trucks among the other partition's repeaters hear few sets | [Five settings of liveness](overload.md#false-gone-reports). Requests for a set by such readers are not built |
+
+## The 60 s promise, and the live mesh
+
+| Mark | Measured | Limit | Tried |
+|---|---|---|---|
+| No copy over 60 s stale, up to the channel's capacity | It holds at 15 radios and on `crew`. The stalest copy has 61 to 68 s at 20 to 30 radios, 130 s at 35 and 221 s at 40 | Two cycles, for one lost report, fit into 60 s up to about 30 radios. Two successive losses exceed it at any size | [Short turns](slot-grid.md), one retry. The figures are from `cellmesh capacity --protocol cells --radios 15,20,25,30,35,40` |
+| `thousand` live, under 0.1% of frames dropped | 0.12%, 0 and 0 | A node's timer waits for its disk, 65 ms at p99 | [Resolving a slot at its end](live-timing.md) |
