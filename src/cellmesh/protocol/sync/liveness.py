@@ -210,7 +210,7 @@ class Liveness:
 
     def _add_to_turn(self, body: FrameBody, item: LivenessSet, reserved_bits: int) -> bool:
         if is_added := body.add_item(item, None, reserved_bits):
-            self.risks.note_turn([item], 1, body.origin.time_us)
+            self.risks.note_sent_items([item], body.origin.time_us)
         return is_added
 
     def _compute_steps(self, now_us: int) -> NDArray[np.int64]:

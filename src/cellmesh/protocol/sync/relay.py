@@ -160,7 +160,7 @@ class Relay:
 
     def note_sent_turn(self, body: FrameBody, slot: int) -> None:
         row_items = [item for item in body.items if isinstance(item, Rows)]
-        self._liveness.risks.note_turn(row_items, 1, body.origin.time_us)
+        self._liveness.risks.note_sent_items(row_items, body.origin.time_us)
         self.queue.note_load(body.purpose_sizes_bits[Purpose.MESSAGES] / self._turn_bits)
         contents = [item.content for item in body.items if isinstance(item, Update)]
         keys = [each.key for each in contents if isinstance(each, Record)]
