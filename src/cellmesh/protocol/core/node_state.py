@@ -61,7 +61,7 @@ from cellmesh.protocol.roster_interface import RosterChange, RosterEntry
 from cellmesh.protocol.values import CellCopy, MessageId
 
 RECORD_FORMAT_KEY = "format"
-RECORD_FORMAT_VERSION = 7
+RECORD_FORMAT_VERSION = 8
 PENDING_RECEIPTS_KEY = "pending-receipts"
 BOOT_COUNT_KEY = "boot-count"
 MIN_SITE_MOVE = 2  # In units of a site. Noise moves a rounded point by less.

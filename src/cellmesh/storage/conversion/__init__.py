@@ -1,6 +1,6 @@
-"""Converts the node records of formats 1 to 6 to the present one. See journal/conversion.md."""
+"""Converts the node records of formats 1 to 7 to the present one. See journal/conversion.md."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 import msgspec
 
@@ -13,29 +13,47 @@ from cellmesh.storage.conversion.mail import convert_mail
 from cellmesh.storage.conversion.old_records import OldRecords
 from cellmesh.storage.store import InboxEvent, StoreError
 
+LAST_FORMAT_OF_0_5 = 7
+
+# Applied in order to the records of format 7, which earlier formats are converted to first.
+# Each returns all records, and raises ValueError for an invalid one.
+STEPS_FROM_FORMAT_7: tuple[Callable[[dict[str, bytes], Provisioning], dict[str, bytes]], ...] = ()
+
 
 def convert_records(
     records: Mapping[str, bytes], inbox: Iterable[InboxEvent], provisioning: Provisioning
 ) -> Mapping[str, bytes]:
     """Return the records that replace all of `records`. Only an old format iterates `inbox`."""
-    old = OldRecords(records)
     try:
-        version = old.get_value(RECORD_FORMAT_KEY, int, RECORD_FORMAT_VERSION)
+        version = OldRecords(records).get_value(RECORD_FORMAT_KEY, int, RECORD_FORMAT_VERSION)
         if version == RECORD_FORMAT_VERSION:
             return records
         if not 0 < version < RECORD_FORMAT_VERSION:
             raise StoreError(
                 f"record_format_version={version}; this release reads 1 to {RECORD_FORMAT_VERSION}"
             )
-        if version == LAST_FORMAT_WITHOUT_EMERGENCY:
-            format_record = msgspec.msgpack.encode(RECORD_FORMAT_VERSION)
-            return renumber_cell_kinds(records) | {RECORD_FORMAT_KEY: format_record}
-        values = {
-            RECORD_FORMAT_KEY: RECORD_FORMAT_VERSION,
-            **convert_cells(old, version, provisioning.member.address),
-            **convert_mail(old, version, inbox, provisioning),
-        }
+        converted = _convert_to_format_7(records, version, inbox, provisioning)
+        for convert_step in STEPS_FROM_FORMAT_7:
+            converted = convert_step(converted, provisioning)
     except ValueError as error:
         raise StoreError(f"cannot convert the node's records: {error}") from error
+    return converted | {RECORD_FORMAT_KEY: msgspec.msgpack.encode(RECORD_FORMAT_VERSION)}
+
+
+def _convert_to_format_7(
+    records: Mapping[str, bytes],
+    version: int,
+    inbox: Iterable[InboxEvent],
+    provisioning: Provisioning,
+) -> dict[str, bytes]:
+    if version == LAST_FORMAT_OF_0_5:
+        return dict(records)
+    if version == LAST_FORMAT_WITHOUT_EMERGENCY:
+        return renumber_cell_kinds(records)
+    old = OldRecords(records)
+    values = {
+        **convert_cells(old, version, provisioning.member.address),
+        **convert_mail(old, version, inbox, provisioning),
+    }
     kept_records = {BALANCE_KEY: records[BALANCE_KEY]} if BALANCE_KEY in records else {}
     return kept_records | {key: msgspec.msgpack.encode(value) for key, value in values.items()}
