@@ -50,3 +50,22 @@ def test_heartbeat_of_an_expiring_owner_goes_before_a_fix(ridge, gain, expected_
     selector.set_evidence_gains(np.array([0.0] * 9 + [gain]))
     assert selector.list_rows(1, 0)[0][0].address == expected_address
     assert selector.count_overdue_owners() == bool(gain)
+
+
+def test_relay_renews_the_readers_that_hear_no_other_relay(ridge, ben, timeline):
+    """The relay overhears sets that would suffice, but a ridge hides them from the reader."""
+    owners, liveness, reader = range(10, 640), ridge.create_liveness(0), ben.create_liveness(0)
+    liveness.has_many_repeaters = liveness.has_parallel_paths = True
+    ages_us, set_count = [], 0
+    for turn_index in range(120):
+        timeline.advance(30)
+        now_us, step = ridge.now_us, ridge.mesh_us // LIVENESS_STEP_US
+        ridge.state.note_alive(owners, now_us - 150 * SECOND_US, now_us)
+        liveness.risks.note_turn([LivenessSet(step - 1, range(640), ())], 10, ridge.mesh_us)
+        liveness.add_set(body := ridge.create_body(now_us=now_us), now_us)
+        for item in body.items:
+            reader.merge_set(item, now_us)
+        set_count += len(body.items)
+        if turn_index >= 20:
+            ages_us.append(now_us - min(ben.state.presence.heard_us[each] for each in owners))
+    assert max(ages_us) <= 480 * SECOND_US and set_count <= 20

@@ -97,7 +97,8 @@ def test_sets_renew_a_weak_reader_while_another_partition_ages(
         Row(owner, Form.HEARTBEAT, mesh_us // TICK_US - 4) for owner in sorted(fresh_owners)
     )
     liveness.has_parallel_paths = True
-    liveness.risks.note_turn([Rows(rows)], turn_count, mesh_us)
+    for _ in range(turn_count):
+        liveness.risks.note_sent_items([Rows(rows)], mesh_us)
     assert (liveness.compute_gains(NOW_US)[sorted(fresh_owners)].max() >= 1) == is_heartbeat_due
     reader = ben.create_liveness(NOW_US)
     for _ in range(400):

@@ -134,7 +134,8 @@ class ItemGenerator:
                 return pack_emergency(rng.choice((None, self._draw_text())))
             case records.END:
                 cells = (self._draw_optional_cell(0, each) for each in ROW_KINDS)
-                return *(cell and cell[2:] for cell in cells), self._draw_text_hash()
+                notice = (*(cell and cell[2:] for cell in cells), self._draw_text_hash())
+                return rng.choice((None, notice, notice))
             case records.MEMBER:
                 channels = self._draw_tuple(lambda: rng.choice(("#all", "#" + self._draw_text())))
                 key = rng.choice((rng.randbytes(KEY_SIZE_BYTES), bytes(KEY_SIZE_BYTES)))

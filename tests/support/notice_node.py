@@ -64,8 +64,7 @@ class NoticeNode(OneHopNode):
             self._effects.shown_copies.append(CellCopy(2, CellKind.STATUS, 1, 7, 900, "leaving"))
             self._is_gone_due, self.next_deadline_us = True, now_us
         elif text == "emit late status":
-            self._effects.shown_copies.append(CellCopy(2, CellKind.STATUS, 1, 7, 901, "need help"))
-            events.append(OwnerGone(2, is_restored=True))
+            self._effects.held_copies.append(CellCopy(2, CellKind.STATUS, 1, 7, 901, "need help"))
         elif text == "expire":
             events.append(MessageExpired(message_id))
         elif text == "expire previous":

@@ -368,6 +368,8 @@ class NodeApi:
         for copy in effects.shown_copies:
             self._shown_copies[copy.owner][copy.kind] = copy
         self._notify_owners([copy.owner for copy in effects.shown_copies] + effects.changed_owners)
+        for subscriber in self._subscribers:
+            subscriber.notify_late_copies(effects.held_copies)  # Only a gone view has them.
         has_roster_changed = False
         for event in effects.events:
             match event:
@@ -404,10 +406,6 @@ class NodeApi:
                 case events.RecipientUnknown(message_id):
                     if self._store.flag_unknown_recipient(views.format_message_id(message_id)):
                         self._notify_message(message_id)
-                case events.OwnerGone(owner, is_restored=True):
-                    late_copies = self._shown_copies.pop(owner, {}).values()
-                    for subscriber in self._subscribers:
-                        subscriber.notify_late_copies(late_copies)
                 case events.OwnerGone(owner):
                     final_copies = self._shown_copies.pop(owner, {}).values()
                     for subscriber in self._subscribers:

@@ -36,6 +36,7 @@ class Subscriber:
             self.has_changes.set()
 
     def notify_gone_owner(self, address: int, final_copies: Collection[CellCopy]) -> None:
+        self.late_copies.pop(address, None)  # They arrived before the report.
         if final_copies and address in self.changed_owners:
             self.final_copies[address] = final_copies
         self.notify_owners([address])

@@ -23,6 +23,7 @@ from cellmesh.protocol.core.clock import WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.columns import iterate_column
 from cellmesh.protocol.core.confirmations import ConfirmedSets
 from cellmesh.protocol.core.directory import BodyCodec, Directory
+from cellmesh.protocol.core.ends import find_last_end
 from cellmesh.protocol.core.gaps import GapPolicy, MissingMessages
 from cellmesh.protocol.core.grid import get_cell_size_m, is_within_tolerance, quantize_position
 from cellmesh.protocol.core.inbox import Inbox
@@ -51,7 +52,7 @@ from cellmesh.protocol.core.records import (
     is_newer_cell,
 )
 from cellmesh.protocol.core.roster import Roster
-from cellmesh.protocol.core.rows import Form, Row
+from cellmesh.protocol.core.rows import TICK_US, Form, Row
 from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.core.urgency import UrgentLimit
 from cellmesh.protocol.effects import SessionStarted
@@ -241,6 +242,14 @@ class NodeState:
         """Call this at `next_review_us`."""
         self.presence.review_owners(now_us)
         self._owner.release_cells(now_us)
+        # A radio's first fix, which is due within a tick, cancels the notice at no cost.
+        if (
+            now_us > TICK_US
+            and not self.is_ended
+            and find_last_end(self.store, self._context.address)
+        ):
+            self._owner.write_cell(END, None, now_us)
+            self._update_unacknowledged()
         self._gaps.review_holes(self._contact_us, now_us)
         if (links := self._outbox.list_unreported_links()) and not self._may_lack_walk_in(now_us):
             self._outbox.report_unknown_recipients(links)
@@ -261,12 +270,12 @@ class NodeState:
         """Take an accepted frame."""
         if self._contact_us == DISTANT_PAST_US:
             self._owner.note_contact()
-            self.presence.first_contact_us = now_us
             for receipt in list(self._pending_receipts.values()):
                 if receipt.owner == self._context.address:  # Older ones would outrank a low stamp.
                     stamp = self.clock.compute_stamp(now_us, SECOND_MS)
                     self._publish_record(receipt._replace(stamp=stamp))
         self._contact_us = now_us
+        self.presence.note_contact(now_us)
         if self._boot_ids.get(sender) != boot_id:
             self._boot_ids[sender], self.presence.returned_us[sender] = boot_id, now_us
         self.presence.note_alive((sender,), sent_us, now_us)
@@ -409,9 +418,9 @@ class NodeState:
                 self._inbox.note_fork(cell)
             elif kind == MEMBER and not self.directory.is_on_roster(owner):
                 is_first = self.directory.get_member(owner) is None
+                self.presence.note_alive((owner,), created_us, now_us)
                 self.directory.add_member(cell)
                 self.presence.note_member(owner, is_first, now_us)
-                self.presence.note_alive((owner,), created_us, now_us)
                 self._outbox.seal_waiting_messages()
                 self._update_unacknowledged()
                 self._inbox.advance_cursor(owner, now_us)

@@ -12,6 +12,7 @@ from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US, Node
 from cellmesh.protocol.core.clock import MILLISECOND_US, WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.columns import create_table
 from cellmesh.protocol.core.directory import Directory
+from cellmesh.protocol.core.ends import END_MARGIN_US, Ends, has_last_texts
 from cellmesh.protocol.core.records import (
     BASIC_KINDS,
     CLIENT_KINDS,
@@ -34,7 +35,7 @@ from cellmesh.protocol.provisioning import MAX_NODE_COUNT, Member
 GONE_TIMEOUT_US = 900 * SECOND_US
 SHUTDOWN_NOTICE_US = 120 * SECOND_US  # Every reader reports a clean shutdown within this time.
 LAST_CELLS_TIMEOUT_US = 80 * SECOND_US  # A reader waits so long for the text cells of an end.
-END_MARGIN_US = 35 * SECOND_US  # A node stops within 30 s of its end, whose age is rounded.
+MAX_CONTACT_GAP_US = 60 * SECOND_US  # Of a longer time without a frame, the rest is no contact.
 STAMP_ERROR_US = TICK_US + WALL_MARGIN_US  # A stamp is this near to the time of its write.
 SILENCE_STORE_INTERVAL_US = 30 * SECOND_US
 GONE_KEY = "gone"
@@ -61,7 +62,7 @@ class Presence:
         self.catch_up_us = catch_up_us
         self.heard_us = [DISTANT_PAST_US] * MAX_NODE_COUNT
         self.returned_us: dict[int, int] = {}  # When each owner last booted, or ended a silence.
-        self.first_contact_us = NEVER_US
+        self._contact_us, self._contact_duration_us = NEVER_US, 0
         self.row_written_us = DISTANT_PAST_US  # When a row last brought a recent write.
         self.jumped_us = DISTANT_PAST_US  # When this node last left a lagging clock.
         self.lagging_offset_us = 0  # Of that clock.
@@ -74,7 +75,7 @@ class Presence:
         self._last_rows: list[Row | None] = [None] * MAX_NODE_COUNT  # Most rows are repeats.
         self._vouched_masks = [0] * MAX_NODE_COUNT  # By owner, a bit for each kind.
         self._is_live = [False] * MAX_NODE_COUNT  # It has recent evidence, and no end in force.
-        self._ends_received_us: dict[int, int] = {}
+        self._ends = Ends(context, clock, store)
         self._gone: set[int] = set(context.load_record(GONE_KEY, ()))
         # When the timeout of an owner without evidence started, if not at the boot.
         self._silences_us: dict[int, int] = {
@@ -95,10 +96,19 @@ class Presence:
             if time_us > heard_us[address] and address != self._context.address:
                 self._set_evidence(address, time_us, now_us)
 
+    def note_contact(self, now_us: int) -> None:
+        self._contact_duration_us += min(max(0, now_us - self._contact_us), MAX_CONTACT_GAP_US)
+        self._contact_us = now_us
+
     def note_member(self, address: int, is_first: bool, now_us: int) -> None:
-        """Take a walk-in's identity. Only the first one starts its timeout."""
+        """Take a walk-in's identity. Only the first one starts its timeout.
+
+        If its evidence is old, a catch-up time remains in which newer evidence can arrive.
+        """
         if is_first:
-            self._silences_us[address], self._is_live[address] = now_us, False
+            is_heard = self.heard_us[address] > DISTANT_PAST_US
+            elapsed_us = is_heard * min(max(0, GONE_TIMEOUT_US - self.catch_up_us), now_us)
+            self._silences_us[address], self._is_live[address] = now_us - elapsed_us, False
         self._context.effects.changed_owners.append(address)
         self._review_owner(address, now_us)
 
@@ -112,16 +122,16 @@ class Presence:
             store.note_created(cell, written_us)
         else:
             return False
-        if kind == END:
+        if kind == END and cell.value is not None:
             if is_new:
-                self._ends_received_us[address] = now_us
+                self._ends.received_us[address] = now_us
             position, telemetry = list_last_cells(cell)
             for last in filter(None, (position, telemetry)):
                 if is_newer_cell(last, store.cells[last.kind][address]):
                     self._set_cell(last, DISTANT_PAST_US, now_us)
                     store.store_cell(last)
             self._prove_full_row(address, position, telemetry, cell.value[-1], written_us)
-        elif kind != TELEMETRY:  # Its proof is that of a full row.
+        elif kind not in (END, TELEMETRY):  # The telemetry's proof is that of a full row.
             self._proofs_us[kind][address] = max(self._proofs_us[kind][address], written_us)
         self.note_alive((address,), written_us, now_us)
         self._review_owner(address, now_us)
@@ -248,7 +258,7 @@ class Presence:
             cells[True],
             last_known=cells[False],
             has_shut_down=is_gone and end is not None,
-            is_last_write_missing=end is not None and not self._has_texts(address, end.value[-1]),
+            is_last_write_missing=end is not None and not has_last_texts(self._store, end),
             is_reader_isolated=is_isolated,
             roster_name=self._directory.get_roster_name(address),
             is_revoked=self._directory.is_revoked(address),
@@ -294,6 +304,8 @@ class Presence:
             self._context.store_record(SILENCES_KEY, silences_us)
         if not self._is_live[address]:
             self._review_owner(address, now_us)
+        elif self._store.cells[END][address]:
+            self._ends.note_evidence(address, time_us)
 
     def _set_cell(self, cell: Cell, written_us: int, now_us: int) -> None:
         """The caller stores `cell` in the same sync, so that no shown version is lost."""
@@ -383,18 +395,7 @@ class Presence:
         return heard_us if heard_us > start_us else start_us  # `max` takes five times as long.
 
     def _get_end(self, address: int) -> Cell | None:
-        """Return the owner's end, unless a later stamp or later evidence proves a later boot."""
-        cells = self._store.cells
-        if (end := cells[END][address]) is None:
-            return None
-        kinds = self._store.list_client_kinds(address)
-        if any((cell := cells[kind][address]) and cell.stamp > end.stamp for kind in kinds):
-            return None
-        return end if self.heard_us[address] <= self._get_end_us(end) + END_MARGIN_US else None
-
-    def _get_end_us(self, end: Cell) -> int:
-        stamp_us = end.stamp * MILLISECOND_US - self._clock.offset_us
-        return max(stamp_us, self._store.written_us[END][end.owner])
+        return self._ends.get_end(address, self.heard_us[address], address in self._gone)
 
     def _review_owner(self, address: int, now_us: int) -> None:
         if self._directory.get_member(address) is None:
@@ -405,23 +406,21 @@ class Presence:
             if address not in self._gone:
                 self._set_gone(address, True)
             return
-        heard_us, end = self.heard_us[address], self._get_end(address)
+        self._ends.note_evidence(address, heard_us := self.heard_us[address])
+        end = self._get_end(address)
         deadline_us = self._get_silence_start_us(address) + GONE_TIMEOUT_US
         is_live = now_us < heard_us + GONE_TIMEOUT_US
         # Repair may bring an old end before the evidence of its owner's next boot.
-        received_us = self._ends_received_us.get(address, 0)
+        received_us = self._ends.received_us.get(address, 0)
         if end is not None and heard_us >= 0:
             ended_us = max(self._store.written_us[END][address], heard_us - END_MARGIN_US)
-            if not self._has_texts(address, end.value[-1]):
+            if not has_last_texts(self._store, end):
                 ended_us += LAST_CELLS_TIMEOUT_US
             if received_us > ended_us + SHUTDOWN_NOTICE_US:
                 ended_us = received_us + SHUTDOWN_NOTICE_US // 2
             deadline_us = min(deadline_us, ended_us)
-        elif end is not None:
-            settled_us = received_us + SHUTDOWN_NOTICE_US
-            deadline_us = min(
-                deadline_us, max(self.first_contact_us + self.catch_up_us, settled_us)
-            )
+        elif end is not None and self._contact_duration_us >= self.catch_up_us:
+            deadline_us = min(deadline_us, received_us + SHUTDOWN_NOTICE_US)
         # The host reports copies before events, so a gone report ends what these effects show.
         if is_live and (events := self._context.effects.events):
             is_live = OwnerGone(address) not in events
@@ -444,8 +443,9 @@ class Presence:
     def _show_proven_cells(self, address: int, is_ending: bool, now_us: int) -> None:
         proofs_us, mask = self._proofs_us, self._vouched_masks[address]
         since_us, effects = max(0, now_us - GONE_TIMEOUT_US), self._context.effects
-        if not is_ending and (end := self._store.cells[END][address]):  # It has booted again.
-            since_us = max(since_us, self._get_end_us(end) + SECOND_US)
+        end = self._store.cells[END][address]
+        if end and end.value and not is_ending:  # It has booted again.
+            since_us = max(since_us, self._ends.get_earliest_time_us(end) + SECOND_US)
         has_text_proof = (
             mask != ALL_KINDS_MASK
             and proofs_us[TELEMETRY][address] >= since_us
@@ -474,6 +474,7 @@ class Presence:
     def _set_gone(self, address: int, is_gone: bool) -> None:
         self._vouched_masks[address] = 0
         self._gone ^= {address}
+        self._context.effects.changed_owners.append(address)
         self._context.require_record(GONE_KEY, self._gone)
         self._context.emit_event(OwnerGone(address) if is_gone else GoneWithdrawn(address))
 

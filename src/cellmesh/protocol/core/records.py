@@ -27,7 +27,8 @@ IDENTITY, POSITION, TELEMETRY, STATUS, EMERGENCY = BASIC_KINDS = tuple(map(int, 
 CLIENT_KINDS = frozenset((*BASIC_KINDS, *PLACE_KINDS))
 ROW_KINDS = (POSITION, TELEMETRY)
 TEXT_KINDS = (IDENTITY, STATUS, EMERGENCY)  # An owner's places count as text cells too.
-END = 5  # A clean shutdown: (position, telemetry, text hash), each cell as (stamp, value) or None.
+# A clean shutdown: (position, telemetry, text hash), each cell as (stamp, value) or None.
+END = 5  # The value None cancels it.
 MEMBER = 6  # A walk-in's identity: (name, kind, channels, public key).
 SITE = 7  # Where a repeater stands, in units of `SITE_UNIT_M`.
 FORK = 8  # Any node writes it: the session, and the stamp, of a message that revealed a lost disk.
@@ -152,7 +153,7 @@ def is_urgent(record: Record) -> bool:
 
 
 def is_end(record: Record) -> bool:
-    return isinstance(record, Cell) and record.kind == END
+    return isinstance(record, Cell) and record.kind == END and record.value is not None
 
 
 def freeze_value(value: Any) -> Any:

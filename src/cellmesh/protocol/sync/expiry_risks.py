@@ -28,8 +28,7 @@ HEARTBEAT_GAIN = 1.4  # From this risk, an owner gets a heartbeat row of its own
 UNHEARD_RISK = 0.5  # Of an owner without evidence, whose first row will go out as a new fix.
 # Evidence of this age in the relay's own turns is renewed. If that turn is lost, two more follow
 # before the timeout. journal/bug-false-gone-on-hills.md has the measurements.
-import os
-SENT_AGE_STEPS = int(os.environ.get("SA", 7))
+SENT_AGE_STEPS = 7
 
 
 def _compute_risks(ages_steps: ArrayLike) -> NDArray[np.float64]:
@@ -37,12 +36,6 @@ def _compute_risks(ages_steps: ArrayLike) -> NDArray[np.float64]:
     excess_steps = np.asarray(ages_steps, np.float64) - UNIT_RISK_AGE_STEPS
     risks: NDArray[np.float64] = np.exp2(excess_steps / DOUBLING_STEPS).round(PORTABLE_DECIMALS)
     return risks
-
-
-def _compute_sent_risks(ages_steps: NDArray[np.float64]) -> NDArray[np.float64]:
-    """Return the risks at a reader that receives all turns of this relay, and no others."""
-    excess_steps = np.ceil(ages_steps).clip(max=MAX_AGE_STEPS) - SENT_AGE_STEPS
-    return np.where(excess_steps < 0, 0, np.exp2(excess_steps))
 
 
 def _compute_turn_steps(items: Iterable[Item]) -> NDArray[np.float64]:
@@ -87,9 +80,19 @@ class ExpiryRisks:
         risks = _compute_risks(np.minimum(frame_step - steps, MAX_AGE_STEPS))
         gains: NDArray[np.float64] = self._risks[audience, : len(steps)] - risks[audience]
         if audience == PARALLEL_PATHS:
-            sent_risks = _compute_sent_risks(frame_step - self._sent_steps[: len(steps)])
-            gains = np.maximum(gains, sent_risks - _compute_sent_risks(frame_step - 1.0 * steps))
+            gains = np.maximum(gains, self._compute_sent_gains(steps, frame_step))
         return gains.clip(min=0)
+
+    def _compute_sent_gains(self, steps: NDArray[np.int64], frame_step: int) -> NDArray[np.float64]:
+        """Return the gains at a reader that receives all turns of this relay, and no others.
+
+        They grow with the steps that are renewed, because an older set is due again sooner.
+        """
+        sent_steps = np.maximum(self._sent_steps[: len(steps)], frame_step - MAX_AGE_STEPS)
+        excess_steps = np.ceil(frame_step - sent_steps) - SENT_AGE_STEPS
+        risks = np.where(excess_steps < 0, 0, np.exp2(excess_steps))
+        gains: NDArray[np.float64] = risks * (steps - sent_steps) / SENT_AGE_STEPS
+        return gains
 
     def _lower_risks(self, steps: NDArray[np.float64], exposure: float, mesh_us: int) -> None:
         self._advance_to(mesh_us // LIVENESS_STEP_US)

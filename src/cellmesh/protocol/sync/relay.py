@@ -21,6 +21,7 @@ from cellmesh.protocol.core.records import (
     Message,
     Receipt,
     Record,
+    is_end,
     is_urgent,
 )
 from cellmesh.protocol.effects import Purpose
@@ -197,7 +198,7 @@ class Relay:
             ):
                 queue.note_delivery(message.key)
             self._repair.summarizer.note_change(record.recipient, DISTANT_PAST_US)
-        elif isinstance(record, Cell) and record.kind == END:
+        elif isinstance(record, Cell) and is_end(record):
             self._end_repeats_us[record] = created_us + END_REPEAT_INTERVAL_US
         if created_us < now_us - FRESH_ROUNDS * self._grid.round_us:
             # If this relay was running when it was made, its readers probably lack it too.

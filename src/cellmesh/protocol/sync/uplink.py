@@ -10,7 +10,7 @@ from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
-from cellmesh.protocol.core.records import END, Receipt, Record
+from cellmesh.protocol.core.records import END, Receipt, Record, is_end
 from cellmesh.protocol.core.rows import Form, Row
 from cellmesh.protocol.sync.confirmations import ConfirmationExchange
 from cellmesh.protocol.sync.framing import Framer, OutgoingFrame
@@ -80,7 +80,7 @@ class Uplink:
         self._evidence_window_us = 0  # When old evidence of this owner last called for a window.
         self._needs_window = False  # For a row or a route that does not fit into a report slot.
         self._needs_route = False  # In that window, so that a neighbour can offer a better one.
-        self._is_reservation_first = False  # In the last shutdown notice.
+        self._is_reservation_first = False  # In the next shutdown notice.
 
     def find_report_slot(self, first_slot: int) -> int:
         member_count = self._state.directory.count_members()
@@ -368,7 +368,8 @@ class Uplink:
         return is_free
 
     def _get_pending_end(self) -> Record | None:
-        return self._state.unacknowledged.get((self._context.address, END))
+        end = self._state.unacknowledged.get((self._context.address, END))
+        return end if end is not None and is_end(end) else None
 
     def _build_notice(self, end: Record, slot: int, now_us: int) -> OutgoingFrame | None:
         """Return a report with the session's end. Radios that stop together need many windows."""
@@ -378,9 +379,9 @@ class Uplink:
         self._retry_us = now_us + SPREAD_ROUNDS * self._grid.round_us if has_room else NEVER_US
         items: list[Item] = [update]
         if len(self._state.unacknowledged) > 1 or not has_room:  # Those need a window in time.
-            # Most ends leave no room for a reservation, so the two alternate as the first item.
-            self._is_reservation_first ^= True
+            # An end may leave no room for a reservation, so the two alternate as the first item.
             items.insert(not self._is_reservation_first, Reservation(self._context.address))
+            self._is_reservation_first ^= True
         for item in items:
             body.add_item(item)
         return frame

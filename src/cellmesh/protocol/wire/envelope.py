@@ -11,7 +11,7 @@ from cellmesh.protocol.provisioning import ADDRESS_BITS
 from cellmesh.protocol.sharing import share_results
 from cellmesh.protocol.wire.crypto import TAG_SIZE_BYTES, decrypt_with_nonce, encrypt_with_nonce
 
-WIRE_VERSION = 14
+WIRE_VERSION = 15
 ASSOCIATED_DATA = bytes([WIRE_VERSION])
 LOW_SLOT_BITS = 5
 LOW_SLOT_COUNT = 1 << LOW_SLOT_BITS

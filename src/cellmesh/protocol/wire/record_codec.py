@@ -165,6 +165,8 @@ def _write_cell(writer: BitWriter, network: Network, cell: Cell, context: Record
     elif cell.kind in PLACE_KINDS:
         write_place(writer, network, cell.value)
     elif cell.kind == END:
+        if not writer.write_flag(cell.value is not None):
+            return
         for kind, fields in zip(ROW_KINDS, cell.value, strict=False):
             if writer.write_flag(fields is not None):
                 _write_stamp(writer, fields[0], cell.stamp, TICK_MS)
@@ -184,6 +186,8 @@ def _read_cell(reader: BitReader, network: Network, context: RecordContext) -> C
         return Cell(owner, kind, stamp, read_place(reader, network))
     if kind != END:
         return Cell(owner, kind, stamp, read_value(reader, kind))
+    if not reader.read_flag():
+        return Cell(owner, kind, stamp, None)
     cells = [
         (_read_stamp(reader, stamp, TICK_MS), read_value(reader, each))
         if reader.read_flag()

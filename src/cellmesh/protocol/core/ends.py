@@ -1,0 +1,85 @@
+"""Whether another owner's shutdown notice is in force.
+
+A notice ends with its owner's next boot. That boot writes a cell with a later stamp, if need be an
+`END` without a value. A reader that has only evidence of that boot stores the fact itself, so that
+no restart of the reader puts the notice in force again.
+"""
+
+from collections.abc import Iterator
+from itertools import product
+
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
+from cellmesh.protocol.core.clock import MILLISECOND_US, MeshClock
+from cellmesh.protocol.core.records import END, TEXT_KINDS, Cell, compute_text_hash
+from cellmesh.protocol.core.store import RecordStore
+
+END_MARGIN_US = 35 * SECOND_US  # A node stops within 30 s of its end, whose age is rounded.
+CANCELLED_KEY_PREFIX = "cancelled-ends/"
+
+
+def find_last_end(store: RecordStore, address: int) -> Cell | None:
+    """Return the owner's shutdown notice, unless a held cell is from a later boot."""
+    end = store.cells[END][address]
+    if end is None or end.value is None:
+        return None
+    cells = (store.cells[kind][address] for kind in store.list_client_kinds(address))
+    return None if any(cell and cell.stamp > end.stamp for cell in cells) else end
+
+
+def has_last_texts(store: RecordStore, end: Cell) -> bool:
+    """Return whether each text cell that `end` names is held."""
+    return end.value[-1] in _iterate_text_hashes(store.list_text_cells(end.owner))
+
+
+def _iterate_text_hashes(texts: list[Cell | None]) -> Iterator[int]:
+    """Yield the hash of `texts`, and those that an owner with a lost disk has for a part of them.
+
+    It has the places that it wrote since the loss, which are the newest.
+    """
+    basic_texts, places = texts[: len(TEXT_KINDS)], list(filter(None, texts[len(TEXT_KINDS) :]))
+    for min_stamp in (*sorted({each.stamp for each in places}), None):
+        kept = [each for each in places if min_stamp is not None and each.stamp >= min_stamp]
+        for identity, *others in product(*(dict.fromkeys((each, None)) for each in basic_texts)):
+            yield compute_text_hash(identity, *others, *kept)
+
+
+class Ends:
+    def __init__(self, context: NodeContext, clock: MeshClock, store: RecordStore) -> None:
+        self._context = context
+        self._clock = clock
+        self._store = store
+        self.received_us: dict[int, int] = {}  # By owner. A notice from the disk precedes the boot.
+        self._cancelled_stamps = {
+            int(address): stamp
+            for address, stamp in context.load_records(CANCELLED_KEY_PREFIX, int)
+        }
+
+    def get_end(self, address: int, heard_us: int, is_reported: bool) -> Cell | None:
+        """Return the notice in force, given the owner's last evidence and whether it is gone.
+
+        Evidence that may be of a later boot neither starts a report nor withdraws one.
+        """
+        end = find_last_end(self._store, address)
+        if end is None or end.stamp == self._cancelled_stamps.get(address):
+            return None
+        end_us = self._get_latest_time_us(end) if is_reported else self.get_earliest_time_us(end)
+        return end if heard_us <= end_us + END_MARGIN_US else None
+
+    def note_evidence(self, address: int, heard_us: int) -> None:
+        """Store the cancellation of the owner's notice if `heard_us` proves a later boot."""
+        end = find_last_end(self._store, address)
+        if end is None or end.stamp == self._cancelled_stamps.get(address):
+            return
+        if heard_us > self._get_latest_time_us(end) + END_MARGIN_US:
+            self._cancelled_stamps[address] = end.stamp
+            self._context.store_record(f"{CANCELLED_KEY_PREFIX}{address}", end.stamp)
+
+    def get_earliest_time_us(self, end: Cell) -> int:
+        stamp_us = end.stamp * MILLISECOND_US - self._clock.offset_us
+        return max(stamp_us, self._store.written_us[END][end.owner])
+
+    def _get_latest_time_us(self, end: Cell) -> int:
+        """Without an age, the stamp is no upper bound: the mesh clock may have jumped since."""
+        if self._store.written_us[END][end.owner] == DISTANT_PAST_US:
+            return max(self.get_earliest_time_us(end), self.received_us.get(end.owner, 0))
+        return self.get_earliest_time_us(end)
