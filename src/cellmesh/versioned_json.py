@@ -15,11 +15,18 @@ class _VersionHeader(msgspec.Struct):
 
 
 def decode_versioned_json(
-    path: Path, contents: bytes, value_type: type[_Value], supported_version: int
+    path: Path,
+    contents: bytes,
+    value_type: type[_Value],
+    supported_version: int,
+    min_version: int | None = None,
 ) -> _Value:
-    """Raise `InputError` for another version, and `msgspec.DecodeError` for invalid `contents`."""
+    """Raise `InputError` for another version, and `msgspec.DecodeError` for invalid `contents`.
+
+    `value_type` also reads the versions from `min_version`.
+    """
     version = msgspec.json.decode(contents, type=_VersionHeader).format_version
-    if version != supported_version:
+    if not (min_version or supported_version) <= version <= supported_version:
         raise InputError(
             f"{path} has format_version={version}; "
             f"this program supports format_version={supported_version}"

@@ -5,7 +5,9 @@ import pytest
 from cellmesh.node.writes import RosterWrite, StatusWrite
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.core.records import REVOCATION, ROSTER
+from cellmesh.protocol.core.revocations import open_revocation
 from cellmesh.protocol.core.roster import Roster
+from cellmesh.protocol.core.signed_cells import Entry
 from cellmesh.protocol.effects import MessageDelivered
 from cellmesh.protocol.interface import OwnerState, WriteState
 from cellmesh.protocol.roster_interface import RosterChange
@@ -167,6 +169,19 @@ def test_revoked_radio_that_keeps_sending_takes_an_eighth_of_the_turns(start_mes
     assert len(announcements) < len(payloads) / 3
 
 
+def read_key(mesh, name):
+    node = mesh.get_node(name)
+    mesh_us = mesh._read_monotonic_us(name) + node._state.clock.offset_us
+    return node._gossip._framer.keys.split_keys(mesh_us)[1][0]
+
+
+def can_derive_key(mesh, name, holder):
+    """Return whether the labels of `name` open every revocation that makes the key of `holder`."""
+    address, period = mesh.get_index(name), mesh.get_node(holder)._state.roster.key_periods[-1]
+    labels = mesh.provisionings[address].key_tree_labels
+    return all(open_revocation(each.version, labels, address).secret for each in period.revocations)
+
+
 def test_concurrent_revocations_both_hold_and_the_exposed_key_is_reported(start_mesh):
     mesh = start_mesh(("ana", "ben", "cho", "dev", "eve"), duration_s=2200)
     mesh.apply_action("partition", ["ben", "eve"])
@@ -178,12 +193,80 @@ def test_concurrent_revocations_both_hold_and_the_exposed_key_is_reported(start_
     exposed = (mesh.get_index("cho"),)
     mesh.wait_until(lambda: view_roster(mesh, "eve").exposed_addresses == exposed, 300)
     mesh.wait_until(lambda: view_roster(mesh, "ana").exposed_addresses == exposed, 300)
+    derivers = [name for name in ("cho", "dev", "eve") if can_derive_key(mesh, name, "ana")]
+    assert derivers == ["eve"]
     change_roster(mesh, "revoke", "cho")
     mesh.wait_until(lambda: not view_roster(mesh, "eve").exposed_addresses, 300)
     mesh.advance(SWITCH_TIMEOUT_S)
     mesh.send_message("eve", "ana", "one mesh")
     wait_for_text(mesh, "ana", "one mesh")
     assert mesh.finish().violations == []
+
+
+def test_groups_that_revoked_overlapping_sets_end_on_one_key(start_mesh):
+    members, lost = ("ana", "ben", "eve"), ("lost-1", "lost-2", "lost-3", "lost-4")
+    mesh = start_mesh((*members, *lost), duration_s=2200)
+    mesh.apply_action("crash", lost)
+    mesh.apply_action("partition", ["ben", "eve"])
+    for writer, names in (("ana", lost[:3]), ("ben", lost[2:])):
+        for name in names:
+            change_roster(mesh, "revoke", name, writer=writer)
+            mesh.advance(10)
+    mesh.advance(SWITCH_TIMEOUT_S)
+    mesh.apply_action("heal")
+    mesh.send_message("ana", "ben", "one mesh")
+    wait_for_text(mesh, "ben", "one mesh")
+    mesh.wait_until(lambda: len({read_key(mesh, name) for name in members}) == 1, 300)
+    assert not any(can_derive_key(mesh, name, "ben") for name in lost)
+    assert mesh.finish().violations == []
+
+
+def test_second_revocation_of_a_radio_does_not_bring_the_earlier_key_back(start_mesh):
+    mesh = start_mesh(duration_s=1500)
+    mesh.apply_action("crash", ["cho"])
+    mesh.apply_action("partition", ["ben"])
+    change_roster(mesh, "revoke", "cho")
+    mesh.advance(SWITCH_TIMEOUT_S)
+    change_roster(mesh, "revoke", "cho", writer="ben")
+    key, second = read_key(mesh, "ana"), mesh.get_node("ben")._state.store.cells[REVOCATION][3]
+    assert mesh.get_node("ana")._state.merge_record(second, -1, mesh._read_monotonic_us("ana"))
+    assert read_key(mesh, "ana") == key
+    restart_node(mesh, "ana")
+    mesh.advance(1)
+    assert read_key(mesh, "ana") == key
+
+
+@pytest.mark.parametrize("disk_action", ["wipe", "restore"])
+@pytest.mark.parametrize("is_rename_last", [False, True])
+def test_change_through_an_old_disk_keeps_the_changes_that_it_lacks(
+    disk_action, is_rename_last, start_mesh
+):
+    mesh = start_mesh(duration_s=1500)
+    mesh.apply_action("snapshot", ["ana"])
+    change_roster(mesh, "name", "cho", "Engine 7")
+    change_roster(mesh, "channels", "cho", "#all #task")
+    mesh.wait_until(lambda: "#task" in mesh.get_owner("cho", "cho").member.channels, 120)
+    mesh.apply_action("partition", ["ana"])
+    restart_node(mesh, "ana", disk_action)
+    mesh.advance(60)
+    if is_rename_last:
+        change_roster(mesh, "name", "cho", "Engine 8")
+        expected = (("Engine 7", "Engine 8"), ("#all", "#task"))
+    else:
+        change_roster(mesh, "channels", "cho", "#other")
+        expected = (("Engine 7",), ("#other",))
+    mesh.apply_action("heal")
+    assert mesh.finish().violations == []
+    for name in ("ridge", "ana", "ben", "cho"):
+        entry = view_roster(mesh, name).entries[3]
+        assert (entry.names, entry.member.channels, entry.is_pending) == (*expected, False)
+
+
+def test_revoked_walk_in_that_was_never_heard_is_listed(start_mesh):
+    mesh = start_mesh(walk_in_names=("dev",))
+    change_roster(mesh, "revoke", "dev")
+    entry = view_roster(mesh, "ana").entries[-1]
+    assert (entry.member.address, entry.is_revoked, entry.is_pending) == (4, True, True)
 
 
 def test_key_crosses_a_chain_of_radios_that_was_cut_off():
@@ -233,7 +316,7 @@ def test_checker_finds_a_node_that_accepts_a_revoked_radio(start_mesh):
 
 def test_checker_finds_an_entry_that_nobody_signed(start_mesh, monkeypatch):
     mesh = start_mesh()
-    monkeypatch.setattr(Roster, "_build_entry", lambda *_: ((), ("#other",), None))
+    monkeypatch.setattr(Roster, "_build_entry", lambda *_: Entry((), ("#other",), None))
     change_roster(mesh, "channels", "ben", "#crew")
     assert {each.kind for each in mesh.finish().violations} == {"unsigned_roster_change"}
 

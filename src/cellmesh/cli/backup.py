@@ -42,7 +42,8 @@ def backup_command(path: Path, data_directory: Path, node_names: tuple[str, ...]
 def restore_command(path: Path, data_directory: Path, node_names: tuple[str, ...]) -> None:
     """Restore a stopped mesh, or stopped nodes, from a backup.
 
-    A whole mesh can also go to a new data directory. What is replaced is kept.
+    A whole mesh can also go to a new data directory. What is replaced is kept, and revoked
+    radios stay revoked.
     """
     previous_umask = os.umask(PRIVATE_UMASK)
     try:
@@ -51,5 +52,11 @@ def restore_command(path: Path, data_directory: Path, node_names: tuple[str, ...
         os.umask(previous_umask)
     timestamp = time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(result.created_at))
     click.echo(f"Restored {format_node_count(result.node_count)} from the backup of {timestamp}")
+    for label, names in (
+        ("These radios stay revoked", result.revoked_names),
+        ("These radios were added after the backup, and are removed", result.removed_names),
+    ):
+        if names:
+            click.echo(escape_text(f"{label}: {', '.join(names)}"))
     if result.replaced_directory:
         click.echo(escape_text(f"The replaced files are in {result.replaced_directory}"))

@@ -49,7 +49,12 @@ def print_key_state(roster: Roster) -> None:
     if roster.key_switch_in_s:
         click.echo(f"The network key changes in {format_age(roster.key_switch_in_s)} of mesh time.")
     for name in roster.exposed_names:
-        click.echo(escape_text(f"WARNING: {name} can derive the network key; revoke it again."))
+        click.echo(
+            escape_text(
+                f"WARNING: {name} and another radio were revoked concurrently. Whoever has both "
+                f"can derive the network key; revoke {name} again."
+            )
+        )
 
 
 @contextlib.contextmanager

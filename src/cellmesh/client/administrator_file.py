@@ -1,4 +1,9 @@
-"""`administrator.json`: the key that signs roster changes, and the radios revoked with it."""
+"""`administrator.json`: the key that signs roster changes, and what it must not forget."""
+
+import contextlib
+import fcntl
+import os
+from collections.abc import Iterator
 
 import msgspec
 
@@ -7,7 +12,7 @@ from cellmesh.errors import InputError
 from cellmesh.storage.files import write_private_file
 from cellmesh.versioned_json import decode_versioned_json
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # Version 1 lacks `names`.
 ADMINISTRATOR_NAME = "administrator.json"
 
 
@@ -15,13 +20,16 @@ class AdministratorFile(msgspec.Struct, frozen=True):
     key: bytes
     # A node that has lost its disk would otherwise give them the next network key.
     revoked_addresses: tuple[int, ...] = ()
+    # The address of each name that it has given, by lookup key. Such a node would give one again.
+    names: dict[str, int] = {}
     format_version: int = FORMAT_VERSION
 
 
 def read_administrator_file(directory: DataDirectory) -> AdministratorFile:
     path = directory.path / ADMINISTRATOR_NAME
     try:
-        return decode_versioned_json(path, path.read_bytes(), AdministratorFile, FORMAT_VERSION)
+        contents = path.read_bytes()
+        return decode_versioned_json(path, contents, AdministratorFile, FORMAT_VERSION, 1)
     except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InputError(
             f"cannot read {path}: {error}; `cellmesh up` writes it into its own data directory "
@@ -31,7 +39,19 @@ def read_administrator_file(directory: DataDirectory) -> AdministratorFile:
 
 def write_administrator_file(directory: DataDirectory, contents: AdministratorFile) -> None:
     path = directory.path / ADMINISTRATOR_NAME
+    contents = msgspec.structs.replace(contents, format_version=FORMAT_VERSION)
     try:
         write_private_file(path, msgspec.json.encode(contents))
     except OSError as error:
         raise InputError(f"cannot write {path}: {error.strerror}") from error
+
+
+@contextlib.contextmanager
+def lock_administrator_file(directory: DataDirectory) -> Iterator[None]:
+    """Hold this from a read to the write that depends on it. It needs no free space."""
+    descriptor = os.open(directory.path, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)

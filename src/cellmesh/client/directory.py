@@ -11,18 +11,20 @@ from cellmesh.errors import InputError
 from cellmesh.versioned_json import decode_versioned_json
 
 FORMAT_VERSION = 1
+RETIRED_FORMAT_VERSION = 2  # Of a manifest with a retired address.
 _MAX_SOCKET_PATH_SIZE_BYTES = 100  # sun_path holds 104 bytes on macOS and 108 on Linux.
 # Earlier releases stored these with the protocol that "cells" replaced.
 _RETIRED_PROTOCOL = "cells-contention"
 _RETIRED_OPTIONS = ("access", "second_pass")
 
 
-class AddedRadio(msgspec.Struct, frozen=True):
+class AddedRadio(msgspec.Struct, frozen=True, omit_defaults=True):
     name: str
     kind: str
     latitude: float
     longitude: float
     channels: tuple[str, ...]
+    is_retired: bool = False  # A restore has removed the radio. No other gets its address.
 
 
 class Manifest(msgspec.Struct, frozen=True):
@@ -44,11 +46,31 @@ class Manifest(msgspec.Struct, frozen=True):
     def get_share(self, address: int) -> int:
         return address % self.share_count if address < self.scenario_node_count else 0
 
+    def map_node_names(self) -> dict[int, str]:
+        """Return the names by address, without the retired addresses."""
+        names = dict(enumerate(self.node_names))
+        for address, radio in enumerate(self.added_radios, self.scenario_node_count):
+            if radio.is_retired:
+                del names[address]
+        return names
+
     def list_share_addresses(self, share: int) -> list[int]:
-        return [each for each in range(len(self.node_names)) if self.get_share(each) == share]
+        return [each for each in self.map_node_names() if self.get_share(each) == share]
 
     def get_address(self, name: str) -> int:
-        return self.node_names.index(resolve_name("node", name, self.node_names))
+        known_names = list(self.map_node_names().values())
+        return self.node_names.index(resolve_name("node", name, known_names))
+
+    def add_radio(self, radio: AddedRadio) -> "Manifest":
+        """Return the manifest with `radio` at the next address. A retired one frees its name."""
+        if radio.is_retired:
+            radio = msgspec.structs.replace(radio, name=f"address-{len(self.node_names)}")
+        return msgspec.structs.replace(
+            self,
+            format_version=RETIRED_FORMAT_VERSION if radio.is_retired else self.format_version,
+            node_names=(*self.node_names, radio.name),
+            added_radios=(*self.added_radios, radio),
+        )
 
 
 class DataDirectory:
@@ -108,7 +130,9 @@ def resolve_name(noun: str, name: str, known_names: Sequence[str]) -> str:
 
 
 def decode_manifest(path: Path, contents: bytes) -> Manifest:
-    manifest = decode_versioned_json(path, contents, Manifest, FORMAT_VERSION)
+    manifest = decode_versioned_json(
+        path, contents, Manifest, RETIRED_FORMAT_VERSION, FORMAT_VERSION
+    )
     if manifest.protocol not in ("cells", _RETIRED_PROTOCOL):
         return manifest
     options = {key: value for key, value in manifest.options.items() if key not in _RETIRED_OPTIONS}

@@ -252,7 +252,7 @@ class RosterEntry(Struct, frozen=True):
 class Roster(Struct, frozen=True):
     entries: list[RosterEntry]  # In address order.
     key_switch_in_s: float  # Until the last revocation replaces the network key, or 0.
-    exposed_names: tuple[str, ...]  # Revoked radios that can derive that key. Revoke them again.
+    exposed_names: tuple[str, ...]  # Revoked concurrently: two together can derive that key.
 
 
 class NodeProcess(Struct, frozen=True):

@@ -138,6 +138,14 @@ class GetRoster(Request, tag="get_roster"):
 
 class ValidateAddition(Request, tag="validate_addition"):
     name: Name
+    administrator_key: Key
+
+
+class AddressUsage(Struct, frozen=True):
+    """The result of `ValidateAddition`."""
+
+    max_address: Address  # Of the radios that the node knows.
+    is_catching_up: bool  # It may yet hear of others.
 
 
 class AddRadio(Request, tag="add_radio"):
@@ -204,6 +212,8 @@ class ProvisionRadio(Request, tag="provision_radio"):
     position: Position
     kind: RadioKind = "handheld"
     channels: Channels | None = None
+    min_address: Annotated[int, Meta(ge=0)] = 0  # Those below it are in use.
+    is_catching_up: bool = False  # The node from which `min_address` is.
 
 
 ControlRequest = GetStatus | RunDrill | ProvisionRadio

@@ -8,12 +8,18 @@ from collections.abc import Sequence
 import msgspec
 
 from cellmesh.client import requests
-from cellmesh.client.administrator_file import read_administrator_file, write_administrator_file
-from cellmesh.client.connection import RequestRefusedError
+from cellmesh.client.administrator_file import (
+    AdministratorFile,
+    lock_administrator_file,
+    read_administrator_file,
+    write_administrator_file,
+)
+from cellmesh.client.connection import RequestRefusedError, UnavailableError
 from cellmesh.client.directory import DataDirectory
 from cellmesh.client.mesh import MeshClient
 from cellmesh.client.model import Position, Roster, RosterEntry
 from cellmesh.client.node import NodeClient
+from cellmesh.errors import InputError
 
 POLL_INTERVAL_S = 0.2
 
@@ -44,40 +50,59 @@ class RosterClient(NodeClient):
 
         A walk-in of that name is only enrolled, so the call can be repeated after a failure.
         """
-        key, info = read_administrator_file(self._directory).key, self.get_info()
+        stored, info = read_administrator_file(self._directory), self.get_info()
         channel_names = None if channels is None else tuple(channels)
-        self._send_request(requests.ValidateAddition(name), type(None))
+        request = requests.ValidateAddition(name, stored.key)
+        usage = self._send_request(request, requests.AddressUsage)
+        self._validate_unused_name(stored, name, None)
         if position is None and (cell := self.get_node(info.name).position):
             position = cell.value
         if position is None:
             raise RequestRefusedError(f"node {info.name!r} has no position yet; give one")
         if not (math.isfinite(position.latitude) and math.isfinite(position.longitude)):
             raise RequestRefusedError(f"{position} must be finite")
+        min_address = max((*stored.revoked_addresses, usage.max_address)) + 1
+        earlier_names = self._directory.read_manifest().node_names
         identity = MeshClient(self._directory.path).provision_radio(
-            requests.ProvisionRadio(name, position, kind, channel_names)
+            requests.ProvisionRadio(
+                name, position, kind, channel_names, min_address, usage.is_catching_up
+            )
         )
-        return self._send_request(requests.AddRadio(key, identity, channel_names), RosterEntry)
+        try:
+            addition = requests.AddRadio(stored.key, identity, channel_names)
+            return self._send_request(addition, RosterEntry)
+        except RequestRefusedError as error:
+            if identity.name in earlier_names:
+                raise
+            raise UnavailableError(
+                f"{identity.name!r} runs as a walk-in, but is not on the roster: {error}"
+            ) from error
 
     def set_radio(
         self, name: str, *, roster_name: str | None = None, channels: Sequence[str] | None = None
     ) -> RosterEntry:
         """Rename a radio, replace its channels, or both."""
-        key = read_administrator_file(self._directory).key
-        request = requests.SetRadio(
-            key, name, roster_name, None if channels is None else tuple(channels)
-        )
-        return self._send_request(request, RosterEntry)
+        channel_names = None if channels is None else tuple(channels)
+        with lock_administrator_file(self._directory):
+            stored = read_administrator_file(self._directory)
+            if roster_name is not None:
+                self._validate_unused_name(stored, roster_name, name)
+            request = requests.SetRadio(stored.key, name, roster_name, channel_names)
+            entry = self._send_request(request, RosterEntry)
+            if roster_name is not None:
+                names = stored.names | {_get_name_key(roster_name): entry.address}
+                self._record_change(msgspec.structs.replace(stored, names=names), entry, "renamed")
+        return entry
 
     def revoke_radio(self, name: str) -> RosterEntry:
         """Exclude a radio for good, and replace the network key."""
-        stored = read_administrator_file(self._directory)
-        request = requests.RevokeRadio(stored.key, name, stored.revoked_addresses)
-        entry = self._send_request(request, RosterEntry)
-        stored = read_administrator_file(self._directory)
-        addresses = tuple(sorted({*stored.revoked_addresses, entry.address}))
-        write_administrator_file(
-            self._directory, msgspec.structs.replace(stored, revoked_addresses=addresses)
-        )
+        with lock_administrator_file(self._directory):
+            stored = read_administrator_file(self._directory)
+            request = requests.RevokeRadio(stored.key, name, stored.revoked_addresses)
+            entry = self._send_request(request, RosterEntry)
+            addresses = tuple(sorted({*stored.revoked_addresses, entry.address}))
+            stored = msgspec.structs.replace(stored, revoked_addresses=addresses)
+            self._record_change(stored, entry, "revoked")
         return entry
 
     def wait_for_entry(self, entry: RosterEntry, timeout_s: float) -> RosterEntry:
@@ -89,3 +114,27 @@ class RosterClient(NodeClient):
                 each for each in self.get_roster().entries if each.address == entry.address
             )
         return entry
+
+    def _validate_unused_name(
+        self, stored: AdministratorFile, name: str, subject_name: str | None
+    ) -> None:
+        """The node may lack the change that gave `name` to a radio other than the subject."""
+        if (address := stored.names.get(_get_name_key(name))) is None:
+            return
+        if subject_name is None or self.get_node(subject_name).address != address:
+            names = self._directory.read_manifest().map_node_names()
+            owner_name = names.get(address, f"address-{address}")
+            raise RequestRefusedError(f"{name=} is or was a name of {owner_name!r}")
+
+    def _record_change(self, contents: AdministratorFile, entry: RosterEntry, action: str) -> None:
+        try:
+            write_administrator_file(self._directory, contents)
+        except InputError as error:  # That type means that nothing changed.
+            raise UnavailableError(f"{entry.name!r} is {action}, but {error}") from error
+
+
+def _get_name_key(name: str) -> str:
+    # Imported here, so that the other commands of the client start faster.
+    from cellmesh.scenario.names import get_lookup_key
+
+    return get_lookup_key(name)

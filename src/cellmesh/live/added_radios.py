@@ -28,7 +28,7 @@ from cellmesh.simulation.provisioning import PROTOCOL_KINDS
 
 
 def parse_added_radio(request: ProvisionRadio, scenario: Scenario) -> AddedRadio:
-    if len(scenario.nodes) >= MAX_NODE_COUNT:
+    if max(len(scenario.nodes), request.min_address) >= MAX_NODE_COUNT:
         raise InputError(f"the mesh has max_node_count={MAX_NODE_COUNT} nodes")
     coordinates = (request.position.latitude, request.position.longitude)
     try:

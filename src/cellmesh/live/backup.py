@@ -6,12 +6,15 @@ import sqlite3
 import tempfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from cellmesh.client import NodeClient, RequestRefusedError, UnavailableError
+from cellmesh.client.administrator_file import ADMINISTRATOR_NAME
 from cellmesh.client.directory import DataDirectory, Manifest
 from cellmesh.errors import InputError
-from cellmesh.live.backup_archive import BackupHeader, write_archive
+from cellmesh.live.backup_archive import BackupHeader, Member, write_archive
 from cellmesh.live.early_starts import EARLY_STARTS_NAME
+from cellmesh.live.kept_revocations import REVOCATIONS_NAME
 from cellmesh.live.legacy_watermark import get_watermark_path
 from cellmesh.live.mesh_directory import (
     KEYS_NAME,
@@ -39,6 +42,11 @@ EXPORT_TIMEOUT_S = 1.0  # After which a node counts as frozen, and its files are
 _SQLITE_SUFFIXES = (".sqlite", ".sqlite3")
 
 
+class StoreCopy(NamedTuple):
+    store: SqliteStore
+    records: dict[str, bytes]
+
+
 def create_backup(directory: DataDirectory, path: Path, node_names: Sequence[str]) -> BackupHeader:
     """Without `node_names`, copy all that `directory` holds. The mesh's files are only read."""
     verify_restore_complete(directory)
@@ -47,10 +55,11 @@ def create_backup(directory: DataDirectory, path: Path, node_names: Sequence[str
     if os.path.lexists(path):
         raise InputError(f"{path} exists already; choose another name for the backup")
 
-    def iterate_files() -> Iterator[tuple[str, bytes]]:
+    def iterate_files() -> Iterator[Member]:
         yield from _read_files(directory, [directory.manifest_path])
         if not node_names:
             yield from _read_files(directory, _list_mesh_paths(directory, manifest))
+            yield from _export_gateway_logs(directory, path)
         for address in addresses:
             name, store_directory = (
                 manifest.node_names[address],
@@ -91,37 +100,41 @@ def _list_mesh_paths(directory: DataDirectory, manifest: Manifest) -> list[Path]
         (root / name).stat()  # The launcher cannot resume without it.
     return [
         *(root / name for name in (*SCENARIO_STATE_NAMES, KEYS_NAME, LEAD_NAME)),
+        *(root / name for name in (ADMINISTRATOR_NAME, REVOCATIONS_NAME)),
         directory.radio_path,
         *sorted(path for path in root.glob(f"{SCENARIO_NAME}/**/*") if path.is_file()),
-        *sorted(
-            path
-            for path in root.glob(f"{GATEWAYS_NAME}/*")
-            if path.suffix in (".json", *_SQLITE_SUFFIXES)
-        ),
+        *sorted(root.glob(f"{GATEWAYS_NAME}/*.json")),
     ]
 
 
-def _read_files(directory: DataDirectory, paths: Sequence[Path]) -> Iterator[tuple[str, bytes]]:
+def _read_files(directory: DataDirectory, paths: Sequence[Path]) -> Iterator[Member]:
     """Omit those that do not exist."""
     for path in filter(Path.exists, paths):
-        name = path.relative_to(directory.path).as_posix()
-        yield (
-            name,
-            _export_gateway_log(path) if path.suffix in _SQLITE_SUFFIXES else path.read_bytes(),
-        )
+        yield path.relative_to(directory.path).as_posix(), path.read_bytes()
 
 
-def _export_gateway_log(path: Path) -> bytes:
-    with (
-        contextlib.closing(sqlite3.connect(path)) as source,
-        contextlib.closing(sqlite3.connect(":memory:")) as target,
-    ):
-        try:
+def _export_gateway_logs(directory: DataDirectory, backup_path: Path) -> Iterator[Member]:
+    """A log can exceed the memory and the temporary directory, so its copy is beside the backup."""
+    for path in sorted(directory.path.glob(f"{GATEWAYS_NAME}/*")):
+        if path.suffix not in _SQLITE_SUFFIXES:
+            continue
+        with tempfile.NamedTemporaryFile(suffix=".tmp", dir=backup_path.parent) as copy:
+            if path.stat().st_size:
+                _copy_gateway_log(path, Path(copy.name))
+            yield path.relative_to(directory.path).as_posix(), Path(copy.name)
+
+
+def _copy_gateway_log(path: Path, copy_path: Path) -> None:
+    try:
+        with (
+            contextlib.closing(sqlite3.connect(path)) as source,
+            contextlib.closing(sqlite3.connect(copy_path)) as target,
+        ):
             source.execute("SELECT count(*) FROM sqlite_master")  # `backup` has no lock timeout.
+            target.execute("PRAGMA synchronous = OFF")
             source.backup(target)
-        except sqlite3.Error as error:
-            raise InputError(f"cannot back up {path}: {error}") from error
-        return target.serialize() if path.stat().st_size else b""
+    except sqlite3.Error as error:
+        raise InputError(f"cannot back up {path} through {copy_path}: {error}") from error
 
 
 def _request_database(directory: DataDirectory, name: str) -> bytes | None:
@@ -135,9 +148,10 @@ def _request_database(directory: DataDirectory, name: str) -> bytes | None:
 
 def _read_store(
     directory: DataDirectory, store_directory: Path, name: str, exported: bytes | None = None
-) -> Iterator[tuple[str, bytes]]:
+) -> Iterator[Member]:
     try:
-        contents = _export_verified_database(store_directory, exported)
+        with open_store_copy(store_directory, exported) as copy:
+            contents = copy.store.export_database() if copy else None
     except StoreError as error:
         raise InputError(
             f"cannot back up node {name!r} from {store_directory}: {error}; no backup was written"
@@ -148,16 +162,19 @@ def _read_store(
         yield from _read_files(directory, paths)
 
 
-def _export_verified_database(store_directory: Path, exported: bytes | None) -> bytes | None:
-    """Open a copy of `exported`, or else of `store_directory`. Return None if neither exists."""
+@contextlib.contextmanager
+def open_store_copy(
+    store_directory: Path, exported: bytes | None = None
+) -> Iterator[StoreCopy | None]:
+    """Open a copy of `exported`, or else of `store_directory`. Yield None if neither exists."""
     with tempfile.TemporaryDirectory(prefix="cellmesh-backup-") as temporary_name:
         copy_directory = Path(temporary_name) / "node"
         copy_directory.mkdir()
         if exported is not None:
             import_database(copy_directory, exported)
         elif not SqliteStore(store_directory).copy_files(copy_directory):
-            return None
+            yield None
+            return
         store = SqliteStore(copy_directory, use_fsync=False, use_recovery_log=True)
         with contextlib.closing(store):
-            store.open(refuses_loss=True)
-            return store.export_database()
+            yield StoreCopy(store, store.open(refuses_loss=True))

@@ -20,6 +20,7 @@ from cellmesh.versioned_json import decode_versioned_json
 
 FORMAT_VERSION = 1
 HEADER_NAME = "backup.json"
+READ_SIZE_BYTES = 1 << 20
 
 # `zipfile` raises `RuntimeError` for a flag of encryption or an unknown compression method.
 _DAMAGE_ERRORS = (zipfile.BadZipFile, zlib.error, EOFError, KeyError, ValueError, RuntimeError)
@@ -33,8 +34,11 @@ class BackupHeader(msgspec.Struct, frozen=True):
     file_names: list[str]
 
 
+Member = tuple[str, bytes | Path]  # The name, and the contents or a file that has them.
+
+
 def write_archive(
-    path: Path, files: Iterable[tuple[str, bytes]], addresses: list[int], is_whole_mesh: bool
+    path: Path, files: Iterable[Member], addresses: list[int], is_whole_mesh: bool
 ) -> BackupHeader:
     """`path` appears only once it is complete and synced, and only its owner can read it."""
     header = BackupHeader(FORMAT_VERSION, time.time(), is_whole_mesh, addresses, [])
@@ -46,7 +50,10 @@ def write_archive(
             zipfile.ZipFile(file, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive,
         ):
             for name, contents in files:
-                archive.writestr(name, contents)
+                if isinstance(contents, Path):
+                    archive.write(contents, name)
+                else:
+                    archive.writestr(name, contents)
                 header.file_names.append(name)
             archive.writestr(HEADER_NAME, msgspec.json.encode(header))
         sync_path(temporary_path)
@@ -68,7 +75,9 @@ class BackupArchive(contextlib.closing[zipfile.ZipFile]):
                 contents = self._archive.read(HEADER_NAME)
                 self.header = decode_versioned_json(path, contents, BackupHeader, FORMAT_VERSION)
                 for name in self.header.file_names:
-                    self._archive.read(name)
+                    with self._archive.open(name) as member:
+                        while member.read(READ_SIZE_BYTES):  # The last read verifies the CRC.
+                            pass
                 stack.pop_all()
         except (*_DAMAGE_ERRORS, msgspec.DecodeError, OSError) as error:
             raise InputError(

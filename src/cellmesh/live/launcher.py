@@ -26,7 +26,12 @@ from cellmesh.live.agent import run_local_agent
 from cellmesh.live.api_server import ApiServer
 from cellmesh.live.channel_process import run_channel
 from cellmesh.live.clock import MeshClock
-from cellmesh.live.mesh_directory import StoredMesh, TimeCheckpoint, store_added_radios
+from cellmesh.live.mesh_directory import (
+    STALE_MANIFEST_MARKER_NAME,
+    StoredMesh,
+    TimeCheckpoint,
+    store_added_radios,
+)
 from cellmesh.live.messages import Assignment, Dismiss, Message
 from cellmesh.live.modem.emulator_agent import run_emulator_agent
 from cellmesh.live.overload import OverloadMonitor
@@ -234,12 +239,15 @@ class Launcher:
     async def _provision_radio(self, request: ProvisionRadio) -> RadioIdentity:
         address = NodeLookup(self._mesh.scenario.nodes).find_index(request.name)
         if address is None:
-            address = len(self._mesh.scenario.nodes)
-            mesh = self._mesh.add_radio(parse_added_radio(request, self._mesh.scenario))
-            medium = Medium(mesh.scenario)
+            mesh = self._create_extended_mesh(request)
+            address, medium = len(mesh.scenario.nodes) - 1, Medium(mesh.scenario)
             store_added_radios(self._directory, mesh.manifest)
+            with contextlib.suppress(OSError):
+                (self._directory.path / STALE_MANIFEST_MARKER_NAME).unlink()
             self._mesh, self._manifest, self._medium = mesh, mesh.manifest, medium
-            self._router.add_node()
+            self._listener.resend_assignments()
+            while len(self._router.pids) <= address:
+                self._router.add_node()
             self._player.add_nodes(mesh.scenario)
             self._is_channel_current.clear()
             if self._channel:
@@ -253,6 +261,18 @@ class Launcher:
         return RadioIdentity(
             address, member.name, member.kind.value, member.channels, member.public_key
         )
+
+    def _create_extended_mesh(self, request: ProvisionRadio) -> StoredMesh:
+        """Return the mesh with the new radio, after each address that the roster shows as used."""
+        mesh, radio = self._mesh, parse_added_radio(request, self._mesh.scenario)
+        if request.is_catching_up and (self._directory.path / STALE_MANIFEST_MARKER_NAME).exists():
+            raise InputError(
+                "the mesh was restored, and the node may not have heard of the radios that were "
+                "added after the backup; try again once it has caught up"
+            )
+        while len(mesh.scenario.nodes) < request.min_address:
+            mesh = mesh.add_radio(msgspec.structs.replace(radio, is_retired=True))
+        return mesh.add_radio(radio)
 
     async def _run_drill(self, drill: RunDrill) -> None:
         action = _DRILL_ACTIONS[drill.action]
@@ -272,22 +292,18 @@ class Launcher:
 
     def _get_status(self) -> MeshStatus:
         router = self._router
-        nodes = [
-            NodeProcess(
-                name,
-                "running" if pid else "stopped" if session else "unreachable",
-                pid,
-                session.host if session else None,
-                group,
+        nodes = []
+        for address, name in self._manifest.map_node_names().items():
+            pid, session = router.pids[address], router.sessions[address]
+            nodes.append(
+                NodeProcess(
+                    name,
+                    "running" if pid else "stopped" if session else "unreachable",
+                    pid,
+                    session.host if session else None,
+                    router.conditions.groups[address],
+                )
             )
-            for name, pid, session, group in zip(
-                self._manifest.node_names,
-                router.pids,
-                router.sessions,
-                router.conditions.groups,
-                strict=True,
-            )
-        ]
         return MeshStatus(
             self._manifest.scenario,
             self._manifest.protocol,

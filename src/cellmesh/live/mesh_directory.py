@@ -44,6 +44,9 @@ SCENARIO_NAME = "scenario"
 TIME_NAME = "mesh-time"
 CREATION_MARKER_NAME = "creating"  # Holds the arguments of a creation until it is complete.
 RESTORE_MARKER_NAME = "restoring"  # Exists while `cellmesh restore` replaces a whole mesh.
+# From a restore to a directory without a manifest, until a node's roster has shown the addresses
+# that were given out after the backup.
+STALE_MANIFEST_MARKER_NAME = "stale-manifest"
 MAX_PATH_SIZE_BYTES = MAX_DATABASE_PATH_SIZE_BYTES - len(f"/nodes/1023/{DATABASE_NAME}")
 
 
@@ -71,14 +74,11 @@ class StoredMesh:
 
     def add_radio(self, radio: AddedRadio) -> "StoredMesh":
         """Return the mesh with `radio` at the next address. Nothing is written."""
-        node, address = create_node(radio), len(self.scenario.nodes)
+        manifest, address = self.manifest.add_radio(radio), len(self.scenario.nodes)
+        node = create_node(manifest.added_radios[-1])
         node_keys = derive_node_keys(self.administrator_key, address, node)
         return StoredMesh(
-            msgspec.structs.replace(
-                self.manifest,
-                node_names=(*self.manifest.node_names, radio.name),
-                added_radios=(*self.manifest.added_radios, radio),
-            ),
+            manifest,
             replace(self.scenario, nodes=(*self.scenario.nodes, node)),
             MeshKeys(self.keys.network, self.keys.nodes | {address: node_keys}),
         )

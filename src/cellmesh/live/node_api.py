@@ -1,6 +1,7 @@
 """The node API: the requests that one node process serves. See docs/client-api.md."""
 
 import asyncio
+import logging
 import time
 from collections import defaultdict
 from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
@@ -12,7 +13,7 @@ from cellmesh.analysis.history.recorder import NodeRecorder
 from cellmesh.analysis.history.schema import Copy, MessageKey
 from cellmesh.client import requests
 from cellmesh.client.connection import UnavailableError
-from cellmesh.client.directory import Manifest
+from cellmesh.client.directory import DataDirectory, Manifest
 from cellmesh.client.model import (
     API_VERSION,
     CellName,
@@ -50,6 +51,8 @@ _PERIODIC_CELLS: dict[type, str] = {
     writes.TelemetryWrite: "telemetry",
 }
 
+_logger = logging.getLogger(__name__)
+
 
 class SentMessageRecorder(NodeRecorder):
     """Keeps no history. It adds each sent message to the transaction that stores its body."""
@@ -79,14 +82,16 @@ class SentMessageRecorder(NodeRecorder):
 
 
 class NodeApi:
-    def __init__(self, driver: NodeDriver, store: NodeStore, manifest: Manifest) -> None:
+    def __init__(
+        self, driver: NodeDriver, store: NodeStore, directory: DataDirectory, manifest: Manifest
+    ) -> None:
         self._driver = driver
         self._host = driver.host
         self._store = store
         self._manifest = manifest
         self._member = driver.host.provisioning.member
         self._cell_states = CellStates(store)
-        self._roster = RosterApi(manifest, self._get_node)
+        self._roster = RosterApi(directory, manifest, self._get_node)
         self._subscribers: set[Subscriber] = set()
         self._shown_copies = defaultdict[int, dict[int, CellCopy]](dict)  # By owner and kind.
         self._own_copies: dict[int, CellCopy] = {}  # By kind.
@@ -121,10 +126,17 @@ class NodeApi:
         return is_replaced or write_id <= self._store.last_write_id
 
     def submit_workload_write(self, write: writes.Write, write_id: WriteId | None = None) -> None:
+        def log_refusal(result: WriteResult) -> None:
+            if write_id and isinstance(result, Exception):
+                _logger.warning(
+                    "the scenario's write at time_s=%g is refused by node %r: %s",
+                    *(write_id[0] / 1e6, self._member.name, result),
+                )
+
         if isinstance(write, writes.PositionWrite) and self._member.kind == "repeater":
             self._site_write = write
         if _PERIODIC_CELLS.get(type(write)) not in self._store.settings.manual_cells:
-            self._submit_write(write, lambda result: None, write_id)
+            self._submit_write(write, log_refusal, write_id)
 
     async def handle_request(self, request: requests.NodeRequest) -> object:
         node, now_us = self._get_node()
@@ -184,9 +196,8 @@ class NodeApi:
                 return self._store.export_database()
             case requests.GetRoster():
                 return self._roster.get_roster()
-            case requests.ValidateAddition(name):
-                self._roster.validate_addition(name)
-                return None
+            case requests.ValidateAddition():
+                return self._roster.validate_addition(request)
             case requests.AddRadio() | requests.SetRadio() | requests.RevokeRadio():
                 write = writes.RosterWrite(self._roster.create_change(request))
                 entry = await self._complete_write(write)

@@ -17,13 +17,13 @@ from cellmesh.live.messages import (
     Message,
     NodeStateChanged,
     ScriptedWrite,
-    ScriptedWriteHandled,
     WorkloadWrite,
 )
 from cellmesh.live.node_api import NodeApi, SentMessageRecorder
 from cellmesh.live.node_driver import NodeDriver
 from cellmesh.live.node_lock import lock_for_boot, open_lock_file
 from cellmesh.live.node_store import NodeStore
+from cellmesh.live.scripted_writes import ScriptedWriteQueue
 from cellmesh.live.store_identity import StoreIdentity
 from cellmesh.node.clock import NodeClock
 from cellmesh.node.host import HostDriver, NodeHost
@@ -65,10 +65,7 @@ async def run_node(
             case WorkloadWrite() if not driver.is_stale(message.time_us):
                 api.submit_workload_write(message.write)
             case ScriptedWrite():
-                write, write_id = message.write, message.write_id
-                if not (write_id and api.is_write_obsolete(write, write_id, message.is_repeated)):
-                    api.submit_workload_write(write, write_id)
-                link.send_message(ScriptedWriteHandled(write_id))
+                scripted_writes.add_write(message)
             case BeginShutdown():
                 driver.host.begin_shutdown(driver.advance_to_now())
                 driver.update_timer()
@@ -91,7 +88,8 @@ async def run_node(
     link = Link(handle_message)
     await link.open(agent_socket)
     driver = NodeDriver(create_host, mesh_clock, link)
-    api = NodeApi(driver, store, assignment.manifest)
+    api = NodeApi(driver, store, directory, assignment.manifest)
+    scripted_writes = ScriptedWriteQueue(api, driver, link.send_message)
     try:
         lock_file = open_lock_file(directory)
         lock_for_boot(lock_file, address)

@@ -18,6 +18,7 @@ from cellmesh.client.model import (
 from cellmesh.live.cell_mirror import CellMirror
 from cellmesh.live.cursors import allocate_cursor, read_cursor
 from cellmesh.live.inbox_checkpoint import InboxCheckpoint
+from cellmesh.live.kept_revocations import compute_revocation_records
 from cellmesh.live.legacy_watermark import Watermark, create_watermark, read_watermark
 from cellmesh.live.messages import WriteId
 from cellmesh.protocol.core.node_state import RECORD_FORMAT_KEY
@@ -113,6 +114,11 @@ class NodeStore(SqliteStore):
             self._directory, self.settings.database_id, records, self.settings.manual_cells
         )
         recovered_records = self._cell_mirror.recover_records()
+        if self._provisioning:
+            public_key = self._provisioning.network.administrator_public_key
+            recovered_records |= compute_revocation_records(
+                self._directory.parent.parent, public_key, records
+            )
         self.write([StoreRecord(*item) for item in recovered_records.items()])
         records |= recovered_records
         self.settings.manual_cells = set(self._cell_mirror.manual_cells)

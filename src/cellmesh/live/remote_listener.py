@@ -65,6 +65,11 @@ class RemoteListener:
             task.cancel()
             await asyncio.wait([task])
 
+    def resend_assignments(self) -> None:
+        """Give the connected machines the present manifest, from which their nodes name radios."""
+        for claim in self._claims.values():
+            self._send_assignment(claim)
+
     async def _dismiss_agents(self) -> None:
         """Wait for each confirmation, because closing a connection can discard its last message."""
         self._is_dismissing = True
@@ -146,10 +151,13 @@ class RemoteListener:
                 self._router.targets.failed_nodes.difference_update(session.nodes)
             claim.session.link.close()
         self._claims[join.share] = _Claim(join, session, claim_number)
-        assignment = self._create_assignment(join.share, session.nodes)
+        self._send_assignment(self._claims[join.share])
+
+    def _send_assignment(self, claim: _Claim) -> None:
+        assignment = self._create_assignment(claim.join.share, claim.session.nodes)
         # Nodes that ran through another claim restart, because their sessions are superseded.
-        assignment.launch_id += f"/{claim_number}"
-        session.link.send_message(assignment)
+        assignment.launch_id += f"/{claim.number}"
+        claim.session.link.send_message(assignment)
 
     def _find_join_error(self, join: Join) -> str | None:
         if join.program_version != self._program_version:

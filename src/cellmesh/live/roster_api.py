@@ -1,36 +1,54 @@
 """The roster's part of the node API, and the names by which clients address nodes."""
 
+import contextlib
 import re
 from collections.abc import Callable, Sequence
 
 from cellmesh.client import model, requests
-from cellmesh.client.directory import Manifest, resolve_name
+from cellmesh.client.directory import DataDirectory, Manifest, resolve_name
 from cellmesh.errors import InputError
 from cellmesh.protocol.interface import MeshNode
-from cellmesh.protocol.provisioning import Member, NodeKind
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT, Member, NodeKind
 from cellmesh.protocol.roster_interface import RosterChange, RosterEntry, RosterNode, RosterView
+from cellmesh.protocol.values import WriteRefusedError
 from cellmesh.scenario.names import get_lookup_key
 from cellmesh.scenario.roster_values import parse_roster_channels, parse_roster_name
 
+_PLACEHOLDER_PATTERN = re.compile(r"address-([0-9]{1,4})")
+
 
 class RosterApi:
-    """`manifest` is that of the launch, so it lacks the radios that were added since."""
+    """`manifest` is that of the launch. The one in `directory` has the radios added since."""
 
-    def __init__(self, manifest: Manifest, get_node: Callable[[], tuple[MeshNode, int]]) -> None:
+    def __init__(
+        self,
+        directory: DataDirectory,
+        manifest: Manifest,
+        get_node: Callable[[], tuple[MeshNode, int]],
+    ) -> None:
+        self._directory = directory
         self._manifest = manifest
+        self._names = manifest.map_node_names()
         self._get_node = get_node
 
     def get_name(self, node: MeshNode, address: int) -> str:
         """Return the provisioned name. This runs no timer of `node`."""
-        if address < len(self._manifest.node_names):
-            return self._manifest.node_names[address]
+        if address not in self._names:
+            self._reload_names()
+        if address in self._names:
+            return self._names[address]
         entries = node.view_roster(0).entries if isinstance(node, RosterNode) else ()
         names = (each.member.name for each in entries if each.member.address == address)
         return next(names, f"address-{address}")
 
     def resolve_address(self, name: str) -> int:
-        if name in self._manifest.node_names:
-            return self._manifest.node_names.index(name)
+        if name not in self._names.values():
+            self._reload_names()
+        for address, each in self._names.items():
+            if each == name:
+                return address
+        if (match := _PLACEHOLDER_PATTERN.fullmatch(name)) and int(match[1]) < MAX_NODE_COUNT:
+            return int(match[1])  # A client may have got a message before its sender's name.
         pairs = self._list_names()
         key = get_lookup_key(resolve_numbered_name("node", name, [each for each, _ in pairs]))
         addresses = {address for each, address in pairs if get_lookup_key(each) == key}
@@ -43,23 +61,27 @@ class RosterApi:
 
     def get_roster(self) -> model.Roster:
         view = self._view_roster()
-        names = {each.member.address: each.member.name for each in view.entries}
-        return model.Roster(
-            list(map(self.convert_entry, view.entries)),
-            view.key_switch_in_us / 1e6,
-            tuple(names.get(each, f"address-{each}") for each in view.exposed_addresses),
-        )
+        entries = {each.member.address: self.convert_entry(each) for each in view.entries}
+        exposed_names = tuple(entries[each].name for each in view.exposed_addresses)
+        return model.Roster(list(entries.values()), view.key_switch_in_us / 1e6, exposed_names)
 
-    def validate_addition(self, name: str) -> None:
-        """Refuse a name other than a new one or a walk-in's, before a radio gets it."""
-        key = get_lookup_key(parse_roster_name(name))
+    def validate_addition(self, request: requests.ValidateAddition) -> requests.AddressUsage:
+        """Refuse whatever would fail after the launcher has provisioned a radio."""
+        name = request.name
+        key = get_lookup_key(_parse_new_name(name))
         node, now_us = self._get_node()
         if not isinstance(node, RosterNode):
             raise InputError(f"protocol {self._manifest.protocol!r} has no roster changes")
-        for entry in node.view_roster(now_us).entries:
-            is_named = key in map(get_lookup_key, (entry.member.name, *entry.names))
-            if is_named and (entry.is_on_roster or entry.is_revoked):
-                raise InputError(f"{name=} is or was that of {entry.member.name!r} on the roster")
+        view = node.view_roster(now_us)
+        for entry in view.entries:
+            names = (self.convert_entry(entry).name, *entry.names)
+            if key in map(get_lookup_key, names) and (entry.is_on_roster or entry.is_revoked):
+                raise InputError(f"{name=} is or was that of {names[0]!r} on the roster")
+        try:
+            node.validate_signer(now_us, request.administrator_key)
+        except WriteRefusedError as error:
+            raise InputError(str(error)) from error
+        return requests.AddressUsage(view.entries[-1].member.address, view.is_catching_up)
 
     def create_change(self, request: requests.RosterRequest) -> RosterChange:
         key = request.administrator_key
@@ -87,10 +109,10 @@ class RosterApi:
         return RosterChange(key, address, name=name, channels=channels)
 
     def convert_entry(self, entry: RosterEntry) -> model.RosterEntry:
-        member, names = entry.member, self._manifest.node_names
+        member = entry.member
         return model.RosterEntry(
             member.address,
-            names[member.address] if member.address < len(names) else member.name,
+            self._names.get(member.address, member.name),
             entry.names[-1] if entry.names else None,
             member.kind,
             member.channels,
@@ -98,8 +120,12 @@ class RosterApi:
             entry.is_pending,
         )
 
+    def _reload_names(self) -> None:
+        with contextlib.suppress(InputError):  # The roster names the radio later.
+            self._names = self._directory.read_manifest().map_node_names()
+
     def _parse_unused_name(self, text: str, address: int) -> str:
-        name = parse_roster_name(text)
+        name = _parse_new_name(text)
         for other_name, other in self._list_names():
             if other != address and get_lookup_key(other_name) == get_lookup_key(name):
                 owner_name = self.get_name(self._get_node()[0], other)
@@ -108,9 +134,9 @@ class RosterApi:
 
     def _list_names(self) -> list[tuple[str, int]]:
         """Return each present and former name, with its address."""
-        pairs = [(name, address) for address, name in enumerate(self._manifest.node_names)]
+        pairs = [(name, address) for address, name in self._names.items()]
         for member, names, *_ in self._view_roster().entries:
-            is_added = member.address >= len(self._manifest.node_names)
+            is_added = member.address not in self._names
             pairs += ((name, member.address) for name in (*[member.name] * is_added, *names))
         return pairs
 
@@ -120,6 +146,13 @@ class RosterApi:
             return node.view_roster(now_us)
         members = (owner.member for owner in node.list_owners(now_us))
         return RosterView([RosterEntry(each, (), True, False, False) for each in members], 0, ())
+
+
+def _parse_new_name(text: str) -> str:
+    name = parse_roster_name(text)
+    if _PLACEHOLDER_PATTERN.fullmatch(get_lookup_key(name)):
+        raise InputError(f"{name=} is reserved for a radio whose name a node has not heard")
+    return name
 
 
 def resolve_numbered_name(noun: str, name: str, known_names: Sequence[str]) -> str:

@@ -131,6 +131,15 @@ class StoreIdentity:
             ) from error
 
 
+def is_of_other_mesh(store_directory: Path, mesh_id: str) -> bool:
+    """Return False if that is unknown."""
+    try:
+        contents = (store_directory / IDENTITY_NAME).read_bytes()
+        return msgspec.json.decode(contents, type=_Identity).mesh_id != mesh_id
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError):
+        return False
+
+
 def _read_inbox_id(store_directory: Path) -> str | None:
     """Return the node's `inbox_id` at its upgrade from an earlier release, if known."""
     watermark = read_watermark(store_directory)

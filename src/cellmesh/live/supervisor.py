@@ -5,6 +5,7 @@ import contextlib
 import logging
 import os
 import signal
+import socket
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -75,7 +76,10 @@ class NodeSupervisor:
         clock: MeshClock,
         forward_message: Callable[[Message], None],
         create_clock: Callable[[int, str], NodeClock] = create_node_clock,
+        ignores_sigterm: bool = False,
     ) -> None:
+        """With `ignores_sigterm`, the nodes outlive a signal to the group, for their shutdown."""
+        self._ignores_sigterm = ignores_sigterm
         self.clock = clock
         self._directory = directory
         self._assignment = assignment
@@ -191,9 +195,7 @@ class NodeSupervisor:
             )
             process = ChildProcess(
                 f"node {node.name!r}",
-                partial(
-                    run_node, self._directory, self._assignment, address, self.clock, node.clock
-                ),
+                partial(self._run_node, address),
                 partial(self._handle_message, node),
             )
             node.boot = boot = _Boot(process)
@@ -204,6 +206,15 @@ class NodeSupervisor:
             except TimeoutError:
                 await _kill_process(boot)
         return None if boot.is_ready else f"node {node.name!r} failed to boot: {boot.failure_cause}"
+
+    async def _run_node(self, address: int, agent_socket: socket.socket) -> None:
+        """Runs in the child process."""
+        if self._ignores_sigterm:
+            signal.signal(signal.SIGTERM, signal.SIG_IGN)
+        node_clock = self._nodes[address].clock
+        await run_node(
+            self._directory, self._assignment, address, self.clock, node_clock, agent_socket
+        )
 
     def _handle_message(self, node: _Node, message: Message) -> None:
         if isinstance(message, BootFailed) and node.boot:

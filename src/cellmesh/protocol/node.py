@@ -133,8 +133,12 @@ class CellNode:
         self.next_deadline_us = self._plan_timer(now_us + 1)
         return entry
 
+    def validate_signer(self, now_us: int, administrator_key: bytes) -> None:
+        self._begin_write(now_us)
+        self._state.roster.validate_signer(administrator_key)
+
     def view_roster(self, now_us: int) -> RosterView:
-        return self._state.roster.view_entries(now_us)
+        return self._state.roster.view_entries(self._state.first_contact_us, now_us)
 
     def begin_shutdown(self, now_us: int) -> None:
         self._now_us = now_us

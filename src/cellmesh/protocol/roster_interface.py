@@ -35,7 +35,10 @@ class RosterEntry(NamedTuple):
 class RosterView(NamedTuple):
     entries: list[RosterEntry]  # In address order.
     key_switch_in_us: int  # Until the last known replacement of the network key, or 0.
-    exposed_addresses: tuple[int, ...]  # Revoked, but not excluded from that key.
+    # Revoked concurrently with others. Each lacks that key, but their labels together give it.
+    exposed_addresses: tuple[int, ...]
+    has_clock: bool = True  # Until then, the node signs nothing.
+    is_catching_up: bool = False  # It may yet hear of changes from before its boot.
 
 
 @runtime_checkable
@@ -44,5 +47,8 @@ class RosterNode(Protocol):
 
     def change_roster(self, now_us: int, change: RosterChange) -> RosterEntry:
         """Raises `WriteRefusedError`."""
+
+    def validate_signer(self, now_us: int, administrator_key: bytes) -> None:
+        """Raises the `WriteRefusedError` that any change with that key would."""
 
     def view_roster(self, now_us: int) -> RosterView: ...

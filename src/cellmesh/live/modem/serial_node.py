@@ -50,6 +50,7 @@ class SerialNode:
             MeshClock(clock.origin_s - REQUEST_LEAD_US / 1e6, 1),
             self._handle_node_message,
             create_clock=lambda seed, name: NodeClock(),  # The machine's own drift is real.
+            ignores_sigterm=True,
         )
         self._boot_origin_s = _read_monotonic_origin_s()
         self._has_failed = False

@@ -18,7 +18,7 @@ import math
 from collections.abc import Iterable, Sequence
 from typing import Any
 
-from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.core.clock import WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.columns import iterate_column
 from cellmesh.protocol.core.confirmations import ConfirmedSets
@@ -57,7 +57,7 @@ from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.core.urgency import UrgentLimit
 from cellmesh.protocol.effects import SessionStarted
 from cellmesh.protocol.interface import ConfirmationView, OwnerState, OwnerView, WriteState
-from cellmesh.protocol.provisioning import Member, NodeKind
+from cellmesh.protocol.provisioning import Member
 from cellmesh.protocol.roster_interface import RosterChange, RosterEntry
 from cellmesh.protocol.values import CellCopy, MessageId
 
@@ -101,7 +101,7 @@ class NodeState:
         }
         self._copied_messages: dict[Key, Message] = {}  # Held elsewhere, and not yet reported so.
         self._boot_ids: dict[int, int] = {}  # Of the neighbours.
-        self._contact_us = DISTANT_PAST_US
+        self._contact_us, self.first_contact_us = DISTANT_PAST_US, NEVER_US
         self.unacknowledged: dict[Key, Record] = {}  # Made here; no other holder is known.
         if context.address not in context.network.roster and not self._owner.get_cell(MEMBER):
             member = context.member
@@ -187,9 +187,7 @@ class NodeState:
 
     def change_roster(self, change: RosterChange, now_us: int) -> RosterEntry:
         self._merge_signed_cell(self.roster.sign_change(change, now_us), now_us, now_us, True)
-        address = change.address
-        unknown = Member(address, self.directory.get_name(address), NodeKind.HANDHELD, (), b"")
-        return self.roster.view_entry(self.directory.get_member(address) or unknown)
+        return self.roster.view_entry(change.address)
 
     def end_session(self, now_us: int) -> None:
         self._owner.end_session(now_us)
@@ -269,6 +267,7 @@ class NodeState:
     def note_contact(self, sender: int, boot_id: int, sent_us: int, now_us: int) -> None:
         """Take an accepted frame."""
         if self._contact_us == DISTANT_PAST_US:
+            self.first_contact_us = now_us
             self._owner.note_contact()
             for receipt in list(self._pending_receipts.values()):
                 if receipt.owner == self._context.address:  # Older ones would outrank a low stamp.

@@ -1,6 +1,6 @@
 """How a node that has missed a revocation gets the network key.
 
-Its refused frames, or its request, prompt an announcement: the revocation in force, in fragments,
+Its refused frames, or its request, prompt an announcement: the revocations in force, in fragments,
 under a key that every radio has. That gives its receiver no clock, evidence or other record.
 A revoked radio can prompt announcements at will, so both ways to answer have a bounded rate.
 """
@@ -41,6 +41,7 @@ class KeyAnnouncer:
         self._framer = framer
         self._fragmenter = Fragmenter(context.network)  # Its fragments are not trusted.
         self._offsets = {SlotKind.TURN: 0, SlotKind.WINDOW: 0}
+        self._indexes = {SlotKind.TURN: 0, SlotKind.WINDOW: 0}  # Of the revocation.
         self._is_turn_due = False
         self._turns_spent_until_us = 0
         self._refused_us = self._wait_start_us = DISTANT_PAST_US
@@ -71,12 +72,13 @@ class KeyAnnouncer:
 
     def claim_turn(self, relay_count: int, now_us: int) -> bool:
         """Return whether this relay's turn is an announcement."""
-        if not (self._is_turn_due or self._offsets[SlotKind.TURN]):
+        has_started = bool(self._offsets[SlotKind.TURN] or self._indexes[SlotKind.TURN])
+        if not (self._is_turn_due or has_started):
             return False
         self._is_turn_due, cost_us = False, LAPS_PER_TURN * self._grid.turn_interval_us
         is_drawn = self._context.rng.random() * (1 + relay_count) < ANSWERING_RELAY_COUNT
         if self._turns_spent_until_us > now_us + BURST_TURN_COUNT * cost_us or not (
-            is_drawn or self._offsets[SlotKind.TURN]
+            is_drawn or has_started
         ):
             return False
         self._turns_spent_until_us = max(self._turns_spent_until_us, now_us) + cost_us
@@ -84,27 +86,29 @@ class KeyAnnouncer:
 
     def build_frame(self, slot: int, now_us: int) -> OutgoingFrame | None:
         kind, frame = self._grid.get_kind(slot), self._framer.create_frame(slot, has_clock=True)
-        revocation = self._framer.keys.find_current_revocation(frame.body.origin.time_us)
-        if revocation is None or (
+        versions = self._framer.keys.list_current_revocations(frame.body.origin.time_us)
+        if not versions or (
             kind is SlotKind.WINDOW and self._context.rng.random() > WINDOW_PROBABILITY
         ):
             return None
-        update, offset = Update(revocation.cell, DISTANT_PAST_US), self._offsets[kind]
+        index, offset = self._indexes[kind] % len(versions), self._offsets[kind]
+        update = Update(versions[index], DISTANT_PAST_US)
         fragment = self._fragmenter.add_fragment(frame.body, update, offset, Purpose.REPAIR)
         assert fragment is not None  # A window has room for the shortest fragment.
         self._offsets[kind] = (fragment.offset + len(fragment.data)) % fragment.size_bytes
-        if kind is SlotKind.WINDOW and not self._offsets[kind]:
+        self._indexes[kind] = (index + (not self._offsets[kind])) % len(versions)
+        if kind is SlotKind.WINDOW and not (self._offsets[kind] or self._indexes[kind]):
             self._end_window_answer(now_us)
         return frame._replace(is_announcement=True)
 
     def _receive_announcement(self, header: Header, body: bytes, now_us: int) -> None:
         origin = self._framer.create_origin(header.sender, header.session_id, header.slot)
         self.requester.postpone_request(now_us)
-        own = self._framer.keys.find_current_revocation(now_us + self._state.clock.offset_us)
+        own = self._framer.keys.list_current_revocations(now_us + self._state.clock.offset_us)
         for item in decode_items(self._context.network, origin, body):
             if isinstance(item, Update) and isinstance(item.content, Fragment):
                 # The sender of another revocation may itself be the node that lacks this one.
-                is_same = own and get_short_fingerprint(own.cell) == item.content.fingerprint
+                is_same = list(map(get_short_fingerprint, own)) == [item.content.fingerprint]
                 if is_same and not origin.is_turn:
                     self._end_window_answer(now_us)
                 self._merge_fragment(item.content, now_us)
@@ -124,13 +128,13 @@ class KeyAnnouncer:
         if self.window_due_us != NEVER_US:
             self._wait_laps = min(2 * self._wait_laps, MAX_WINDOW_WAIT_LAPS)
         self.window_due_us, self._wait_start_us = NEVER_US, now_us
-        self._offsets[SlotKind.WINDOW] = 0
+        self._offsets[SlotKind.WINDOW] = self._indexes[SlotKind.WINDOW] = 0
 
     def _merge_fragment(self, fragment: Fragment, now_us: int) -> None:
         if (record := self._fragmenter.merge_fragment(fragment)) is None:
             return
         if isinstance(record, Cell) and record.kind == REVOCATION:
             self._state.merge_record(record, DISTANT_PAST_US, now_us)
-        if self._state.store.get_record(record.key) != record:
+        if not (isinstance(record, Cell) and self._state.roster.has_revocation(record)):
             # A forged record with the same fingerprint would hide the authentic one.
             self._fragmenter = Fragmenter(self._context.network)

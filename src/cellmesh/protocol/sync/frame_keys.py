@@ -1,16 +1,18 @@
-"""The network keys: the provisioned one, and one for each revocation."""
+"""The network keys: the provisioned one, and one for each key period."""
 
+import bisect
 import hashlib
 from functools import lru_cache
 
 from cellmesh.protocol.context import NodeContext
-from cellmesh.protocol.core.roster import Revocation, Roster
+from cellmesh.protocol.core.records import Cell
+from cellmesh.protocol.core.roster import Roster
 from cellmesh.protocol.wire.envelope import Header, open_frame
 
 
 @lru_cache(maxsize=64)
 def _derive_key(secret: bytes, purpose: bytes) -> bytes:
-    return hashlib.blake2s(key=secret, person=purpose).digest()
+    return hashlib.blake2s(secret, person=purpose).digest()
 
 
 def open_with_keys(keys: list[bytes], payload: bytes, min_slot: int) -> tuple[Header, bytes] | None:
@@ -27,20 +29,21 @@ class FrameKeys:
         # Every radio has it, a wiped or revoked one too, so only signed records travel under it.
         self.announcement_key = _derive_key(context.network.key, b"announce")
 
-    def find_current_revocation(self, mesh_us: int) -> Revocation | None:
-        revocations = reversed(self._roster.revocations)
-        return next((each for each in revocations if each.switch_us <= mesh_us), None)
+    def list_current_revocations(self, mesh_us: int) -> list[Cell]:
+        """Return the versions that a node needs for the key in force."""
+        periods = self._roster.key_periods[: self._count_periods(mesh_us)]
+        return [each.version for each in periods[-1].revocations] if periods else []
 
     def split_keys(self, mesh_us: int) -> tuple[list[bytes], list[bytes]]:
         """Return the retired keys and the accepted ones. The first accepted one seals frames.
 
         A coming key is accepted, because the clock of a node that was off is behind.
         """
-        if not (revocations := self._roster.revocations):
+        if not (periods := self._roster.key_periods):
             return [], self._provisioned_keys
-        current = self.find_current_revocation(mesh_us)
-        keys = self._provisioned_keys + [
-            _derive_key(each.secret or b"", b"network") for each in revocations
-        ]
-        index = revocations.index(current) + 1 if current else 0
+        keys = self._provisioned_keys + [_derive_key(each.secret, b"network") for each in periods]
+        index = self._count_periods(mesh_us)
         return keys[:index], keys[index:]
+
+    def _count_periods(self, mesh_us: int) -> int:
+        return bisect.bisect_right(self._roster.key_periods, mesh_us, key=lambda x: x.start_us)

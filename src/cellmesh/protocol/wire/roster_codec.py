@@ -4,6 +4,7 @@ from typing import Any
 
 from cellmesh.protocol.core.recipients import list_roster_channels
 from cellmesh.protocol.core.records import MEMBER, REVOCATION, SIGNED_KINDS, Cell
+from cellmesh.protocol.core.signed_cells import list_versions
 from cellmesh.protocol.key_tree import LABEL_SIZE_BYTES, list_subsets
 from cellmesh.protocol.provisioning import ADDRESS_BITS, KEY_SIZE_BYTES, Network, NodeKind
 from cellmesh.protocol.roster_interface import MAX_NAME_COUNT, MAX_REVOKED_COUNT
@@ -14,6 +15,8 @@ from cellmesh.protocol.wire.text_codec import read_text, write_text
 MEMBERSHIP_KINDS = (MEMBER, *SIGNED_KINDS)
 NODE_KINDS = tuple(kind.value for kind in NodeKind)
 DELAY_ORDER = 8
+AGE_ORDER = 20
+MAX_AGE_MS = 1 << 50
 
 
 def write_membership(writer: BitWriter, network: Network, cell: Cell) -> None:
@@ -21,22 +24,13 @@ def write_membership(writer: BitWriter, network: Network, cell: Cell) -> None:
         name, kind, channels, public_key = cell.value
         _write_identity(writer, name, kind, public_key)
         _write_channels(writer, network, channels)
-    elif cell.kind == REVOCATION:
-        revoked, delay_s, copies, signature = cell.value
-        writer.write_unsigned(len(revoked) - 1)
-        for address in revoked:
-            writer.write_bits(address, ADDRESS_BITS)
-        writer.write_unsigned(delay_s, DELAY_ORDER)
-        writer.write_bytes(copies + signature)
-    else:
-        names, channels, identity, signature = cell.value
-        writer.write_unsigned(len(names))
-        for name in names:
-            write_text(writer, name)
-        _write_channels(writer, network, channels)
-        if writer.write_flag(identity is not None):
-            _write_identity(writer, *identity)
-        writer.write_bytes(signature)
+        return
+    newest, *older = list_versions(cell)
+    _write_version(writer, network, newest)
+    writer.write_unsigned(len(older))
+    for version in older:
+        writer.write_unsigned(newest.stamp - version.stamp, AGE_ORDER)
+        _write_version(writer, network, version)
 
 
 def read_membership(reader: BitReader, network: Network, kind: int) -> tuple[Any, ...]:
@@ -44,6 +38,38 @@ def read_membership(reader: BitReader, network: Network, kind: int) -> tuple[Any
     if kind == MEMBER:
         name, node_kind, public_key = _read_identity(reader)
         return name, node_kind, _read_channels(reader, network), public_key
+    value = _read_version(reader, network, kind)
+    older = tuple(
+        (reader.read_unsigned(AGE_ORDER, MAX_AGE_MS), _read_version(reader, network, kind))
+        for _ in range(reader.read_unsigned())
+    )
+    return (*value, older) if older else value
+
+
+def _write_version(writer: BitWriter, network: Network, version: Cell) -> None:
+    if version.kind == REVOCATION:
+        revoked, delay_s, copies, signature = version.value
+        writer.write_unsigned(len(revoked) - 1)
+        for address in revoked:
+            writer.write_bits(address, ADDRESS_BITS)
+        writer.write_unsigned(delay_s, DELAY_ORDER)
+        writer.write_bytes(copies + signature)
+        return
+    names, channels, identity, *ages_ms, signature = version.value
+    writer.write_unsigned(len(names))
+    for name in names:
+        write_text(writer, name)
+    _write_channels(writer, network, channels)
+    if writer.write_flag(identity is not None):
+        _write_identity(writer, *identity)
+    writer.write_flag(bool(ages_ms))
+    for age_ms in ages_ms:
+        if writer.write_flag(age_ms is not None) and writer.write_flag(age_ms > 0):
+            writer.write_unsigned(age_ms, AGE_ORDER)
+    writer.write_bytes(signature)
+
+
+def _read_version(reader: BitReader, network: Network, kind: int) -> tuple[Any, ...]:
     if kind == REVOCATION:
         count = reader.read_unsigned(0, MAX_REVOKED_COUNT - 1) + 1
         revoked = tuple(reader.read_bits(ADDRESS_BITS) for _ in range(count))
@@ -54,8 +80,15 @@ def read_membership(reader: BitReader, network: Network, kind: int) -> tuple[Any
         tuple(read_text(reader) for _ in range(reader.read_unsigned(0, MAX_NAME_COUNT))),
         _read_channels(reader, network),
         _read_identity(reader) if reader.read_flag() else None,
+        *((_read_field_age(reader), _read_field_age(reader)) if reader.read_flag() else ()),
         reader.read_bytes(SIGNATURE_SIZE_BYTES),
     )
+
+
+def _read_field_age(reader: BitReader) -> int | None:
+    if not reader.read_flag():
+        return None
+    return reader.read_unsigned(AGE_ORDER, MAX_AGE_MS) if reader.read_flag() else 0
 
 
 def _write_identity(writer: BitWriter, name: str, kind: str, public_key: bytes) -> None:

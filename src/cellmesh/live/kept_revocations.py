@@ -1,0 +1,82 @@
+"""`revocations.json`: the signed revocations of the databases that a restore has replaced.
+
+Each node of the directory merges them into its records at its boot, whatever their format.
+"""
+
+from collections.abc import Iterable, Mapping
+from itertools import groupby
+from pathlib import Path
+
+import msgspec
+
+from cellmesh.client.directory import DataDirectory
+from cellmesh.errors import InputError
+from cellmesh.protocol.core.node_state import RECORD_FORMAT_KEY, RECORD_FORMAT_VERSION
+from cellmesh.protocol.core.records import REVOCATION, Cell, freeze_value
+from cellmesh.protocol.core.signed_cells import is_version_authentic, list_versions, merge_versions
+from cellmesh.protocol.core.store import CELL_KEY_PREFIX
+from cellmesh.storage.files import write_private_file
+from cellmesh.storage.store import StoreError
+from cellmesh.versioned_json import decode_versioned_json
+
+FORMAT_VERSION = 1
+REVOCATIONS_NAME = "revocations.json"
+
+
+class _RevocationsFile(msgspec.Struct, frozen=True):
+    format_version: int
+    versions: list[bytes]  # Each as a node stores it.
+
+
+def find_revocations(records: Mapping[str, bytes]) -> set[Cell]:
+    """Return the signed versions among a node's `records`."""
+    return {
+        version
+        for key, data in records.items()
+        if key.startswith(CELL_KEY_PREFIX) and key.split("/")[2:] == [str(REVOCATION)]
+        for version in list_versions(_decode_cell(data))
+    }
+
+
+def collect_addresses(versions: Iterable[Cell]) -> set[int]:
+    return {address for version in versions for address in version.value[0]}
+
+
+def read_revocations(directory_path: Path) -> set[Cell]:
+    """Raises `StoreError`."""
+    path = directory_path / REVOCATIONS_NAME
+    try:
+        stored = decode_versioned_json(path, path.read_bytes(), _RevocationsFile, FORMAT_VERSION)
+        return set(map(_decode_cell, stored.versions))
+    except FileNotFoundError:
+        return set()
+    except InputError as error:
+        raise StoreError(str(error)) from error
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError, TypeError) as error:
+        raise StoreError(f"cannot read {path}: {error}") from error
+
+
+def write_revocations(directory: DataDirectory, versions: Iterable[Cell]) -> None:
+    stored = _RevocationsFile(FORMAT_VERSION, sorted(map(msgspec.msgpack.encode, versions)))
+    write_private_file(directory.path / REVOCATIONS_NAME, msgspec.json.encode(stored))
+
+
+def compute_revocation_records(
+    directory_path: Path, public_key: bytes, records: Mapping[str, bytes]
+) -> dict[str, bytes]:
+    """Return the records that give a node the directory's revocations. `records` are converted."""
+    if not (kept := read_revocations(directory_path)):
+        return {}
+    held = find_revocations(records)
+    if not (new := {each for each in kept - held if is_version_authentic(public_key, each)}):
+        return {}
+    values: dict[str, object] = {
+        f"{CELL_KEY_PREFIX}{owner}/{REVOCATION}": merge_versions(versions)
+        for owner, versions in groupby(sorted(held | new), lambda each: each.owner)
+    }
+    values[RECORD_FORMAT_KEY] = RECORD_FORMAT_VERSION  # The database may be new.
+    return {key: msgspec.msgpack.encode(value) for key, value in values.items()}
+
+
+def _decode_cell(data: bytes) -> Cell:
+    return Cell(*freeze_value(msgspec.msgpack.decode(data)))
