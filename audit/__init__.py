@@ -24,8 +24,9 @@ doctored record.
 A delivery that is marked late after its gap notice is not a reordering. A message that is
 overtaken across a wipe or restore of its sender counts as `reordered_across_disk_loss`, which does
 not change the exit status, only if a reset notice preceded the overtaking message. If the reader
-knew no earlier message and the sender's disk lacked the overtaken one, the notice need only
-precede that one. It must still arrive if it was acknowledged and the reader keeps its disk.
+knew no earlier message, and the sender's disk lacked the overtaken one and had got no status back,
+the notice need only precede that one. It must still arrive if it was acknowledged and the reader
+keeps its disk. A reader that loses its disk must get its messages again.
 
 The checks excuse three more cases:
 
@@ -41,6 +42,6 @@ What it cannot see:
 - Radio links. It treats all running nodes of the main partition as connected, and under `--speed`
   a busy machine loses frames, so its timing figures are pessimistic.
 - Whether a gap notice within the ring, or a last message that never arrives, had a reachable
-  holder. It counts the first as a safety finding, and the second as `not_converged` while the
-  sender has its disk.
+  holder. It counts both as safety findings, and a message that is still pending as
+  `not_converged`.
 """

@@ -1,5 +1,6 @@
 """Convergence in an attached record, which has no quiet phase: what the final states lack."""
 
+import math
 from collections.abc import Iterator
 
 from audit.checks import Finding
@@ -24,7 +25,9 @@ def check_final_states(index: RecordIndex) -> Iterator[Finding]:
         texts = {item.text for item in items if isinstance(item, InboxMessage)}
         for send in stored_sends:
             if index.is_recipient(reader, send) and send.text not in texts:
-                yield Finding("not_converged", time_s, reader, repr(send.text))
+                is_acknowledged = index.get_acknowledgement_time_s(send) < math.inf
+                kind = "acknowledged_delivery_missing" if is_acknowledged else "not_converged"
+                yield Finding(kind, time_s, reader, repr(send.text))
         for owner, own_names in display_names.items():
             if owner in own_names and shown_names.get(owner) != own_names[owner]:
                 yield Finding("not_converged", time_s, reader, f"{owner}'s display_name")

@@ -6,6 +6,7 @@ from typing import get_args
 
 from audit.checks import Finding
 from audit.checks.cells import AGE_TOLERANCE_S
+from audit.checks.deliveries import DELIVERY_TIMEOUT_S
 from audit.checks.index import RecordIndex, is_present, list_cells
 from audit.record import Read, Source
 from cellmesh.client.model import NodeView
@@ -137,7 +138,8 @@ def check_ended_sessions(index: RecordIndex) -> Iterator[Finding]:
 def check_last_writes(index: RecordIndex) -> Iterator[Finding]:
     """A subscriber sees a cleanly stopped owner's last status before it sees the owner gone.
 
-    Otherwise the gone report says that a write is missing, and that status still arrives.
+    Otherwise the gone report says that a write is missing, and that status arrives within
+    `DELIVERY_TIMEOUT_S` of the last fault of either node.
     A reader that is partitioned from the owner since before that write can only time it out.
     """
     for reader in index.node_names:
@@ -170,14 +172,19 @@ def check_last_writes(index: RecordIndex) -> Iterator[Finding]:
                         detail = f"{view.name} is gone without {status!r}"
                         yield Finding("last_write_not_shown", read.end_s, reader, detail)
         for (owner, status), time_s in announced.items():
-            has_arrived = any(
-                _holds_status(index, view, status)
+            arrival_times_s = (
+                read.end_s
                 for source in get_args(Source)
                 for read in index.reads.get((reader, source), ())
                 for view in read.views
-                if view.name == owner
+                if view.name == owner and _holds_status(index, view, status)
             )
-            kind = "last_write_announced_missing" if has_arrived else "last_write_never_arrived"
+            faults = (*index.faults[reader], *index.faults[owner])
+            arrived_s = min(arrival_times_s, default=math.inf)
+            since_s = max([time_s, *(each.end_s for each in faults if each.end_s < arrived_s)])
+            kind = "last_write_announced_missing"
+            if arrived_s > since_s + DELIVERY_TIMEOUT_S:
+                kind = "last_write_overdue" if arrived_s < math.inf else "last_write_never_arrived"
             yield Finding(kind, time_s, reader, f"{owner}: {status!r}")
 
 

@@ -4,12 +4,13 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 from operator import attrgetter
+from typing import get_args
 
 from audit.checks import Finding
 from audit.checks.cells import AGE_TOLERANCE_S
-from audit.checks.index import RecordIndex, parse_message_id
+from audit.checks.index import RecordIndex, list_cells, parse_message_id
 from audit.checks.urgent import is_urgent_bound_reached
-from audit.record import ATTACHED_TEXT_SUFFIX, Send
+from audit.record import ATTACHED_TEXT_SUFFIX, Send, Source
 from cellmesh.client.model import InboxGap, InboxItem, InboxMessage
 
 RING_SIZE = 128
@@ -20,7 +21,6 @@ _get_start_s = attrgetter("start_s")
 def check_inboxes(index: RecordIndex) -> Iterator[Finding]:
     sends_by_text = {send.text: send for sends in index.sends.values() for send in sends}
     for reader, connects in index.connects.items():
-        earlier_texts: set[str] = set()  # On any earlier disk, which excuses an omission.
         findings: dict[Finding, None] = {}  # Each boot lists the same entries again.
         for connect in connects:
             items = [entry.item for entry in index.inboxes[reader, connect.connection]]
@@ -32,10 +32,9 @@ def check_inboxes(index: RecordIndex) -> Iterator[Finding]:
                 for entry in index.inboxes[reader, later.connection]
                 if isinstance(entry.item, InboxMessage)
             }
-            checker = _InboxChecker(index, reader, sends_by_text, earlier_texts, listed_texts)
+            checker = _InboxChecker(index, reader, sends_by_text, listed_texts)
             for item in items:
                 findings.update(dict.fromkeys(checker.check_item(item)))
-            earlier_texts |= checker.texts
         yield from findings
 
 
@@ -45,14 +44,12 @@ class _InboxChecker:
         index: RecordIndex,
         reader: str,
         sends_by_text: dict[str, Send],
-        earlier_texts: set[str],
         listed_texts: set[str],
     ) -> None:
         self.texts: set[str] = set()
         self._index = index
         self._reader = reader
         self._sends_by_text = sends_by_text
-        self._earlier_texts = earlier_texts
         self._gaps: list[InboxGap] = []
         self._newest_send_times_s = defaultdict[str, float](lambda: -math.inf)
         self._delivered_sends = defaultdict[str, list[Send]](list)  # By sender, in inbox order.
@@ -120,7 +117,7 @@ class _InboxChecker:
         """Return whether the reset notice could wait until the overtaken `send` showed the fork.
 
         That needs a reader that knew no message from before the loss, and a sender whose disk
-        lacked `send` at each overtaking message.
+        lacked `send` at each overtaking message, and which had not yet got a lost cell back.
         """
         index, delivered = self._index, self._delivered_sends[send.node]
         overtaking = [each for each in delivered if each.start_s > send.start_s]
@@ -135,6 +132,7 @@ class _InboxChecker:
             delivered[0] in overtaking
             and self._is_reset_noticed(send, min(map(_get_start_s, overtaking)))
             and not any(sent.text == send.text for boot in boots for sent in boot.sent_messages)
+            and not _has_recovered_cell(index, send, min(map(_get_start_s, overtaking)))
         )
 
     def _check_omission(
@@ -181,16 +179,40 @@ class _InboxChecker:
                 yield "gap_within_ring", f"{send.text!r} is in {gap}"
 
     def _list_expected_sends(self, sender: str) -> list[Send]:
-        """Leave out what the reader had on an earlier disk, and what was destroyed as pending."""
+        """Leave out what was destroyed as pending. What reached any inbox was not."""
         index = self._index
         return [
             send
             for send in index.sends.get(sender, ())
             if send.result
             and index.is_recipient(self._reader, send)
-            and send.text not in self._earlier_texts
-            and not index.has_lost_disk(sender, send.end_s, index.get_acknowledgement_time_s(send))
+            and (
+                index.delivery_times_s[send.text]
+                or not index.has_lost_disk(
+                    sender, send.end_s, index.get_acknowledgement_time_s(send)
+                )
+            )
         ]
+
+
+def _has_recovered_cell(index: RecordIndex, lost: Send, time_s: float) -> bool:
+    """Return whether a sender that was wiped after `lost` listed an earlier status by `time_s`."""
+    node = lost.node
+    wipes_s = [each.start_s for each in index.faults[node] if each.action == "wipe"]
+    wiped_s = max((each for each in wipes_s if lost.start_s < each < time_s), default=math.inf)
+    writes = index.writes[node, "status"]
+    lost_values = {each.value for each in writes if each.start_s < wiped_s} - {
+        each.value for each in writes if wiped_s <= each.start_s < time_s
+    }
+    return any(
+        name == "status" and cell.value in lost_values
+        for source in get_args(Source)
+        for read in index.reads.get((node, source), ())
+        if wiped_s < read.end_s < time_s
+        for view in read.views
+        if view.name == node
+        for name, cell in list_cells(view) + list_cells(view.last_known)
+    )
 
 
 def check_expiries(index: RecordIndex) -> Iterator[Finding]:

@@ -280,12 +280,14 @@ def test_owner_may_lose_writes_only_with_its_disk(builder, disk_action, expected
 
 
 @pytest.mark.parametrize(
-    ("disk_action", "expected"), [(None, {"inbox_entry_lost"}), ("wipe", set())]
+    ("disk_action", "expected"), [(None, {"inbox_entry_lost", "silent_loss"}), ("wipe", set())]
 )
 def test_reader_may_lose_its_inbox_only_with_its_disk(builder, disk_action, expected):
     builder.deliver_message(691, builder.send_message(690))
     builder.inbox = []
     builder.restart_node("reader", 700, disk_action)
+    if disk_action:
+        builder.deliver_message(705, builder.sends[0])
     builder.deliver_message(711, builder.send_message(710))
     assert builder.get_kinds() == expected
 
@@ -683,3 +685,48 @@ def test_exit_status_is_1_for_a_wrong_gone_report(
     builder.poll_node(time_s, status, **fields)
     builder.add_fault("start", 2000, "owner")
     assert report_record(builder.build_index(), tmp_path / "findings.txt") == 1
+
+
+def test_wiped_reader_must_not_skip_a_message_of_its_earlier_disk(builder):
+    builder.deliver_message(691, builder.send_message(690))
+    builder.inbox.clear()
+    builder.restart_node("reader", 700, "wipe")
+    builder.deliver_message(711, builder.send_message(710))
+    assert builder.get_kinds() == {"silent_loss"}
+
+
+@pytest.mark.parametrize(
+    ("recovered_s", "expected"), [(705, "message_reordered"), (715, "reordered_across_disk_loss")]
+)
+def test_sender_that_has_its_status_back_knows_of_the_fork(builder, recovered_s, expected):
+    first = builder.send_message(690)
+    builder.lost_sends += builder.sends
+    builder.restart_node("owner", 700, "wipe")
+    builder.poll_node(recovered_s, NEW, "owner")
+    builder.deliver_message(711, builder.send_message(710))
+    builder.deliver_reset(712)
+    builder.deliver_message(712, first, is_order_unknown=True)
+    assert builder.get_kinds() == {expected}
+
+
+@pytest.mark.parametrize(
+    ("arrived_s", "expected"),
+    [(1310, "last_write_announced_missing"), (1311, "last_write_overdue")],
+)
+def test_last_status_that_is_announced_as_missing_has_a_deadline(builder, arrived_s, expected):
+    builder.add_fault("stop", 700, "owner")
+    builder.stream_view(710, None, state="gone", last_known=OLD, is_last_write_missing=True)
+    builder.stream_view(arrived_s, None, state="gone", last_known=NEW)
+    assert [each.kind for each in check_last_writes(RecordIndex(builder.events))] == [expected]
+
+
+@pytest.mark.parametrize(("state", "expected_status"), [("acknowledged", 1), ("pending", 0)])
+def test_attached_audit_fails_without_an_acknowledged_last_message(
+    builder, tmp_path, state, expected_status
+):
+    builder.events[0].is_attached = True
+    builder.send_message(690, state)
+    for event in builder.events:
+        if isinstance(event, record.Connect):
+            event.is_final = True
+    assert report_record(builder.build_index(), tmp_path / "findings.txt") == expected_status
