@@ -2,7 +2,7 @@
 
 import pytest
 
-from cellmesh.analysis.history.schema import POSITION, STATUS, TELEMETRY
+from cellmesh.analysis.history.schema import EMERGENCY, POSITION, STATUS, TELEMETRY
 from cellmesh.protocol.values import pack_position
 from cellmesh.scenario.geometry import METRES_PER_DEGREE
 from tests.support.history_builder import UNSET_CLOCK_STEP_S
@@ -19,6 +19,7 @@ def test_legal_history_breaks_no_promise(history):
     history.restart(0, 20)
     republished = history.republish(first, 21)
     history.restart(1, 25)
+    history.record(1, 26, "held_copies", [first])
     history.show(1, 30, first, republished, history.write(0, 22, "second"))
     result = history.check()
     assert (result.violations, result.exit_status) == ([], 0)
@@ -117,7 +118,7 @@ def test_owner_whose_disk_held_the_later_write_has_no_exemption(history, is_rest
     history.restart(0, 25, None if is_restored_first else "wipe")
     history.restart(1, 20, "wipe")
     history.show(1, 30, republished)
-    assert count_violations(history) == {"later_write_displaced": 1}
+    assert count_violations(history) == {"later_write_displaced": 2}  # At both nodes.
 
 
 @pytest.mark.parametrize(
@@ -252,3 +253,64 @@ def test_acknowledged_version_must_survive_unless_the_disk_is_lost(history, defe
 def test_purpose_sizes_must_sum_to_the_frame_size(history):
     history.add_frame(10, 0, [1], purposes={"messages": 5, "overhead": 5})
     assert count_violations(history) == {"purpose_sizes_mismatch": 1}
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_owner_must_not_replace_an_unacknowledged_write_by_an_earlier_one(history, has_restarted):
+    earlier = history.write(0, 10, "all clear")
+    history.write(0, 20, "need help")
+    if has_restarted:
+        history.restart(0, 25)
+    history.republish(earlier, 30)
+    assert history.list_broken_promises() == {"versions": ["later_write_displaced"]}
+
+
+@pytest.mark.parametrize(
+    ("earlier_value", "later_value", "clock_step_s", "is_allowed"),
+    [
+        ("", "!trapped", -21, False),
+        ("-1 trapped", "+2 trapped", -21, False),
+        ("+1 trapped", "+2 hurt", -21, True),
+        ("+1 trapped", "+2 hurt", 0, False),
+        ("+1 trapped", "-2 hurt", 0, True),
+    ],
+)
+def test_order_across_a_lost_disk_never_ends_an_emergency(
+    history, earlier_value, later_value, clock_step_s, is_allowed
+):
+    """With `clock_step_s` of -21, the earlier write has the later wall-clock time."""
+    earlier = history.write(0, 10, earlier_value, EMERGENCY)
+    history.restart(0, 20, "wipe", 1, clock_step_s)
+    history.write(0, 30, later_value, EMERGENCY)
+    history.restart(0, 40)
+    history.republish(earlier, 50)
+    expected = {} if is_allowed else {"versions": ["later_write_displaced"]}
+    assert history.list_broken_promises() == expected
+
+
+@pytest.mark.parametrize(
+    ("case", "is_lost"),
+    [("loaded", False), ("memory", True), ("older", True), ("wipe", False), ("pending", False)],
+)
+def test_second_copy_must_survive_the_restart_of_its_holder(history, case, is_lost):
+    older, copy = history.write(0, 9, "older"), history.write(0, 10, "value")
+    history.show(1, 11, older, copy)
+    if case != "pending":
+        history.record(0, 12, "cell_acknowledgement", copy)
+    history.restart(1, 20, "wipe" if case == "wipe" else None)
+    if case in ("loaded", "older"):
+        history.record(1, 21, "held_copies", [copy if case == "loaded" else older])
+    expected = {"durability": ["held_copy_lost"]} if is_lost else {}
+    assert history.list_broken_promises() == expected
+
+
+@pytest.mark.parametrize("is_last_known", [False, True])
+@pytest.mark.parametrize(
+    ("age_s", "is_understated"), [(None, False), (999.94, False), (999.92, True), (0, True)]
+)
+def test_age_of_a_cell_counts_from_its_write(history, age_s, is_understated, is_last_known):
+    copy = history.republish(history.write(0, 10, "value"), 900)
+    age_us = None if age_s is None else round(age_s * 1e6)
+    history.record(1, 1010, "cell_read", copy, age_us, is_last_known)
+    expected = {"versions": ["cell_age_understated"]} if is_understated else {}
+    assert history.list_broken_promises() == expected

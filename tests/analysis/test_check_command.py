@@ -44,7 +44,7 @@ def flip_byte(content):
     [
         ("history/manifest.json", None, "output directory of a finished run"),
         ("history/manifest.json", lambda content: content[:-5], "manifest.json"),
-        ("history/manifest.json", lambda _: b'{"format_version": 3}', "format_version=3"),
+        ("history/manifest.json", lambda _: b'{"format_version": 4}', "format_version=4"),
         ("history/frames.parquet", None, "frames.parquet"),
         ("history/events.parquet", lambda content: content[:-100], "events.parquet"),
         ("history/copies/00.parquet", flip_byte, "00.parquet"),

@@ -72,6 +72,7 @@ def test_shutdown_excuses_gone_until_the_next_boot_is_shown(history, is_new_boot
     if is_new_boot_shown:
         history.show(1, 612, history.write(0, 611, "back"))
     history.record(1, 620, "owner_gone", 0)
+    history.record(1, 700, "gone_withdrawal", 0)
     assert list_kinds(history) == expected
 
 
@@ -127,7 +128,9 @@ def test_evidence_carried_between_partitions_lasts_15_and_a_half_minutes(history
     [
         (720, None, []),
         (721, None, ["late_gone"]),
-        (721, "no node has the notice", []),
+        (721, "no node reports it", ["late_gone"]),
+        (721, "no node reports it, and a frame is lost", []),
+        (721, "no frame is sent", ["late_gone"]),
         (721, "the other report is a timeout", []),
         (721, "the holder leaves", []),
         (721, "not settled", []),
@@ -136,8 +139,11 @@ def test_evidence_carried_between_partitions_lasts_15_and_a_half_minutes(history
 def test_shutdown_notice_must_arrive_within_120_s(history, gone_s, case, expected):
     history.apply(0, 600, "shutdown")
     history.apply(0, 605, "stop")
-    history.add_frame(601, 0, [2], [] if case == "the other report is a timeout" else [2])
-    if case != "no node has the notice":
+    if case != "no frame is sent":
+        history.add_frame(601, 0, [2], [] if case == "the other report is a timeout" else [2])
+    if case == "no node reports it, and a frame is lost":
+        history.add_frame(602, 0, [])
+    if not str(case).startswith("no "):
         history.record(2, 601, "owner_gone", 0)
     if case == "the holder leaves":
         history.add_action(700, "partition", 2)
@@ -175,7 +181,7 @@ def test_restored_report_must_be_on_the_readers_disk(
     history.apply(1, snapshot_s, "snapshot")
     history.restart(1, 600, disk_action)
     history.record(1, 601, "owner_gone", 0, True)
-    assert list_kinds(history) == expected
+    assert [kind for kind in list_kinds(history) if kind != "gone_while_connected"] == expected
 
 
 def silence_owner(history):
@@ -253,4 +259,43 @@ def test_version_that_a_wiped_owner_adopts_does_not_show_its_next_boot(
     copy = history.store_copy(611, last, last) if is_adopted else history.write(0, 611, "back")
     history.show(1, 612, copy)
     history.record(1, 620, "owner_gone", 0)
+    history.record(1, 700, "gone_withdrawal", 0)
     assert list_kinds(history) == expected
+
+
+def test_shutdown_that_every_reader_ignores_breaks_the_promise(history):
+    history.apply(0, 600, "shutdown")
+    history.add_frame(601, 0, [1])
+    history.apply(0, 605, "stop")
+    history.add_action(602, "partition", 2)
+    history.add_action(1300, "heal")
+    history.record(1, 1300, "owner_gone", 0)
+    assert history.list_broken_promises() == {"gone_and_convergence": ["late_gone"]}
+    assert [each[:2] for each in history.check().violations if is_tested_pair(each)] == [
+        (720_000_000, "late_gone")
+    ]
+
+
+@pytest.mark.parametrize(
+    ("frame_s", "withdrawn_s", "is_false"),
+    [
+        (1200, 1200.01, False),
+        (1200, 1201, True),
+        (1119, 1201, False),  # A frame so soon after a boot may look like one of a shutdown.
+        (None, 1479, False),
+        (None, 1480, True),
+        (1200, None, True),
+    ],
+)
+def test_report_must_be_withdrawn_once_the_owner_is_back(history, frame_s, withdrawn_s, is_false):
+    history.apply(0, 10, "crash")
+    history.record(1, 910, "owner_gone", 0)
+    history.boot(0, 1000)
+    if frame_s:
+        history.add_frame(frame_s, 0, [1])
+    if withdrawn_s:
+        history.record(1, withdrawn_s, "gone_withdrawal", 0)
+    summary = history.check().summary
+    assert summary["safety_violation_counts"] == ({"gone_while_connected": 1} if is_false else {})
+    evidence = summary["promises"]["gone_and_convergence"]["evidence"]
+    assert ("gone while connected" in evidence) is is_false

@@ -64,6 +64,11 @@ def test_node_events_keep_all_their_fields(tmp_path):
     expected_fields = {
         MessageDelivered(message_id, "a", "#all", "text"): {"age_us": None, "is_late": False},
         MessageDelivered(message_id, "a", "#all", "text", 9, True): {"age_us": 9, "is_late": True},
+        MessageDelivered(message_id, "a", "b", "text", is_urgent=True, position=7): {
+            "is_urgent": True,
+            "needs_confirmation": False,
+            "value": 7,
+        },
         HistoryReset(2, "a", 77): {"type": "history_reset", "owner": 2, "session_id": 77},
         MessageExpired(message_id): {"type": "message_expired", "owner": 2, "number": 5},
         OwnerGone(2): {"owner": 2, "is_restored": False},

@@ -5,10 +5,6 @@ import pytest
 from tests.support.history_builder import UNSET_CLOCK_STEP_S
 
 
-def count_violations(history):
-    return history.check().summary["safety_violation_counts"]
-
-
 def send_acknowledged_message(history):
     message = history.send(0, 10, "node-1")
     history.hold(2, 11, message)
@@ -34,7 +30,7 @@ def test_delivery_after_its_gap_notice(history, is_justified, is_overtaken, is_l
     if is_overtaken:
         history.deliver(1, 20, second)
     history.deliver(1, 30, first, is_late=is_late)
-    assert count_violations(history) == expected
+    assert history.count_violations() == expected
 
 
 def test_gap_notice_on_a_lost_disk_of_the_reader_excuses_nothing(history):
@@ -43,15 +39,15 @@ def test_gap_notice_on_a_lost_disk_of_the_reader_excuses_nothing(history):
     history.notice_gap(1, 20, first)
     history.restart(1, 21, "wipe")
     history.deliver(1, 30, second, first, is_late=True)
-    assert count_violations(history) == {"message_reordered": 1}
+    assert history.count_violations() == {"message_reordered": 1}
 
 
 def test_gap_notice_may_cover_numbers_that_are_not_messages(history):
-    message = history.send(0, 10)
+    first, last = (history.send(0, 10, "node-1", number=number) for number in (5, 9))
     history.add_action(15, "partition", 1)
-    history.notice_gap(1, 20, (*message[:2], 0), (*message[:2], 2**40))
+    history.notice_gap(1, 20, (*first[:2], 1), last)
     summary = history.check().summary
-    assert (summary["safety_violation_counts"], summary["gap_notice_count"]) == ({}, 1)
+    assert (summary["safety_violation_counts"], summary["gap_notice_count"]) == ({}, 2)
 
 
 @pytest.mark.parametrize("arrival", ["never", "marked", "unmarked"])
@@ -94,7 +90,7 @@ def test_reader_that_knew_a_wiped_session_needs_a_reset_notice(
     if arrival != "never":
         history.deliver(1, 40, first, is_late=arrival == "marked")
     kind = "loss_without_gap_notice" if arrival == "never" else "message_reordered"
-    assert count_violations(history) == ({} if is_excused and arrival != "unmarked" else {kind: 1})
+    assert history.count_violations() == ({} if is_excused and arrival != "unmarked" else {kind: 1})
 
 
 @pytest.mark.parametrize("has_reset", [True, False])
@@ -111,7 +107,7 @@ def test_restore_within_a_known_session_excuses_only_the_lost_messages(
         history.notice_reset(1, 31, second)
     history.deliver(1, 31, second)
     history.deliver(1, 40, first, is_late=True)
-    assert count_violations(history) == expected
+    assert history.count_violations() == expected
 
 
 @pytest.mark.parametrize(
@@ -139,7 +135,7 @@ def test_inbox_order_decides_whether_a_notice_was_due_within_one_frame(history, 
     messages.append(history.send(0, 30, "node-1"))
     for position, index in enumerate(indexes):
         history.deliver(1, 31, messages[index], is_late=position > indexes.index(2))
-    assert count_violations(history) == expected
+    assert history.count_violations() == expected
 
 
 @pytest.mark.parametrize(("is_known", "expected"), [(False, {}), (True, {"message_reordered": 1})])
@@ -154,7 +150,7 @@ def test_notice_may_follow_only_messages_for_which_none_was_due(history, is_know
     history.notice_reset(1, 34, third)
     history.deliver(1, 34, third)
     history.deliver(1, 40, first, is_late=True)
-    assert count_violations(history) == expected
+    assert history.count_violations() == expected
 
 
 def test_reset_notice_without_a_lost_disk_is_false_and_excuses_nothing(history):
@@ -163,7 +159,7 @@ def test_reset_notice_without_a_lost_disk_is_false_and_excuses_nothing(history):
     second = history.send(0, 30, "node-1")
     history.notice_reset(1, 31, second)
     history.deliver(1, 31, second)
-    assert count_violations(history) == {"false_history_reset": 1, "loss_without_gap_notice": 1}
+    assert history.count_violations() == {"false_history_reset": 1, "loss_without_gap_notice": 1}
 
 
 @pytest.mark.parametrize(
@@ -183,7 +179,7 @@ def test_stated_age_is_an_upper_bound(history, age_s, pause_s, is_understated):
         history.apply(1, pause_s[0], "pause")
         history.apply(1, pause_s[1], "resume")
     history.deliver(1, 1010, history.send(0, 10), age_s=age_s)
-    assert count_violations(history) == ({"age_understated": 1} if is_understated else {})
+    assert history.count_violations() == ({"age_understated": 1} if is_understated else {})
 
 
 @pytest.mark.parametrize(
@@ -194,8 +190,8 @@ def test_message_expires_only_after_a_full_ring(history, later_count, expected):
     for _ in range(later_count):
         history.send(0, 13)
     history.record(0, 14, "expiry", message)
-    summary = history.check().summary
-    assert (summary["safety_violation_counts"], summary["expired_message_count"]) == (expected, 1)
+    assert history.count_violations() == expected
+    assert history.check().summary["expired_message_count"] == 1
 
 
 @pytest.mark.parametrize(("last_number", "is_early"), [(128, True), (129, False)])
@@ -211,10 +207,10 @@ def test_messages_without_a_body_fill_the_ring_across_a_restart(
     for number in range(51, last_number + 1):
         history.send(0, 13, number=number)
     history.record(0, 14, "expiry", first)
-    assert ("message_expired_early" in count_violations(history)) is is_early
+    assert ("message_expired_early" in history.count_violations()) is is_early
 
 
 def test_jump_of_the_numbers_excuses_no_expiry(history):
     first, _ = (history.send(0, 10, number=number) for number in (1, 129))
     history.record(0, 14, "expiry", first)
-    assert "message_expired_early" in count_violations(history)
+    assert "message_expired_early" in history.count_violations()

@@ -3,10 +3,6 @@
 import pytest
 
 
-def count_violations(history):
-    return history.check().summary["safety_violation_counts"]
-
-
 def test_legal_history_breaks_no_promise(history):
     broadcast, direct = history.send(0, 10), history.send(0, 11, "node-2")
     history.deliver(1, 12, broadcast)
@@ -22,7 +18,7 @@ def test_duplicate_across_a_crash_is_reported(history):
     history.deliver(1, 11, message)
     history.restart(1, 20)
     history.deliver(1, 30, message)
-    assert count_violations(history) == {"message_duplicated": 1}
+    assert history.count_violations() == {"message_duplicated": 1}
 
 
 @pytest.mark.parametrize(
@@ -35,16 +31,7 @@ def test_duplicates_are_judged_against_the_current_disk(history, disk_action, sn
     history.apply(1, snapshot_s, "snapshot")
     history.restart(1, 20, disk_action)
     history.deliver(1, 30, *messages)
-    assert count_violations(history) == expected
-
-
-def test_message_delivered_before_a_wipe_may_be_omitted_or_gap_noticed(history):
-    omitted, noticed, later = (history.send(0, time_s) for time_s in (8, 9, 10))
-    history.deliver(1, 11, omitted, noticed)
-    history.restart(1, 20, "wipe")
-    history.notice_gap(1, 30, noticed)
-    history.deliver(1, 30, later)
-    assert count_violations(history) == {}
+    assert history.count_violations() == expected
 
 
 @pytest.mark.parametrize("has_sender_restarted", [False, True])
@@ -53,7 +40,7 @@ def test_order_spans_sessions(history, has_sender_restarted):
     if has_sender_restarted:
         history.restart(0, 20)
     history.deliver(1, 40, history.send(0, 30), first)
-    assert count_violations(history) == {"message_reordered": 1}
+    assert history.count_violations() == {"message_reordered": 1}
 
 
 @pytest.mark.parametrize(
@@ -71,11 +58,11 @@ def test_order_spans_sessions(history, has_sender_restarted):
 @pytest.mark.parametrize("is_late", [True, False])
 def test_only_an_unknowable_message_may_arrive_late(history, case, expected_kind, is_late):
     expected_kind = expected_kind if is_late else "message_reordered"
-    first = history.send(0, 10)
+    first = history.send(0, 10, "node-1")
     history.hold(2, 11, first)
     history.acknowledge(12, first)
     if case == "overtaken within its session":
-        history.deliver(1, 14, history.send(0, 13))
+        history.deliver(1, 14, history.send(0, 13, "node-1"))
     history.apply(0, 5 if case == "older snapshot" else 15, "snapshot")
     history.restart(0, 20, "restore" if "snapshot" in case else "wipe")
     if case in ("sender recovered it", "reader held it"):
@@ -83,7 +70,7 @@ def test_only_an_unknowable_message_may_arrive_late(history, case, expected_kind
     if case == "reader lost it too":
         history.deliver(1, 24, first)
         history.restart(1, 25, "wipe")
-    history.deliver(1, 31, history.send(0, 30))
+    history.deliver(1, 31, history.send(0, 30, "node-1"))
     history.deliver(1, 40, first, is_late=is_late)
     assert history.check().exit_status == (expected_kind == "message_reordered")
     assert [row["kind"] for row in history.read_details("violations")] == [expected_kind]
@@ -104,7 +91,7 @@ def test_message_wiped_everywhere_needs_its_own_gap_notice(history, is_holder_wi
     if is_noticed:
         history.notice_gap(1, 30, (*later[:2], 0))
     history.deliver(1, 30, later)
-    assert count_violations(history) == {"loss_without_gap_notice": 1}
+    assert history.count_violations() == {"loss_without_gap_notice": 1}
 
 
 def test_gap_notice_does_not_excuse_a_late_session_that_its_sender_knew_of(history):
@@ -116,7 +103,7 @@ def test_gap_notice_does_not_excuse_a_late_session_that_its_sender_knew_of(histo
     history.notice_gap(1, 30, (*later[:2], 0))
     history.deliver(1, 30, later)
     history.deliver(1, 40, first)
-    assert count_violations(history) == {"message_reordered": 1}
+    assert history.count_violations() == {"message_reordered": 1}
 
 
 @pytest.mark.parametrize(
@@ -138,7 +125,7 @@ def test_gap_notice_from_number_0_includes_earlier_sessions_of_that_disk(history
     history.notice_gap(1, 30, (*skipped[:2], int(case == "from number 1")), skipped)
     history.deliver(1, 30, later)
     history.add_action(40, "heal")
-    assert count_violations(history) == expected
+    assert history.count_violations() == expected
 
 
 @pytest.mark.parametrize(
@@ -167,7 +154,7 @@ def test_gap_notice_from_number_0_includes_what_was_recovered_within_its_range(
     history.notice_gap(1, 30, (*first[:2], 0), last)
     history.deliver(1, 30, later)
     history.add_action(40, "heal")
-    assert count_violations(history) == expected
+    assert history.count_violations() == expected
 
 
 @pytest.mark.parametrize(("sender", "reader"), [(0, 1), (1, 0)])
@@ -185,14 +172,14 @@ def test_range_of_a_gap_notice_does_not_depend_on_the_addresses(
     history.notice_gap(reader, 30, (*skipped[:2], 0), skipped)
     history.deliver(reader, 30, later)
     history.add_action(40, "heal")
-    assert count_violations(history) == ({"avoidable_gap_notice": 1} if is_connected else {})
+    assert history.count_violations() == ({"avoidable_gap_notice": 1} if is_connected else {})
 
 
 @pytest.mark.parametrize("is_synced", [True, False])
 def test_skipped_message_is_a_silent_loss(history, is_synced):
     history.send(0, 10, is_synced=is_synced)
     history.deliver(1, 12, history.send(0, 11))
-    assert count_violations(history) == {"loss_without_gap_notice": 1}
+    assert history.count_violations() == {"loss_without_gap_notice": 1}
 
 
 def test_message_to_another_node_or_refused_or_interrupted_is_no_loss(history):
@@ -201,12 +188,17 @@ def test_message_to_another_node_or_refused_or_interrupted_is_no_loss(history):
     history.send(0, 10, is_synced=False)
     history.restart(0, 10.005)
     history.deliver(1, 21, history.send(0, 20))
-    assert count_violations(history) == {}
+    assert history.count_violations() == {}
 
 
 @pytest.mark.parametrize(
     ("is_acknowledged", "is_holder_away", "expected"),
-    [(False, False, {}), (True, True, {}), (True, False, {"loss_without_gap_notice": 1})],
+    [
+        (False, True, {}),
+        (False, False, {"loss_without_gap_notice": 1}),
+        (True, True, {}),
+        (True, False, {"loss_without_gap_notice": 1}),
+    ],
 )
 def test_message_destroyed_with_the_sender_disk(history, is_acknowledged, is_holder_away, expected):
     first = history.send(0, 10, "node-1")
@@ -217,7 +209,7 @@ def test_message_destroyed_with_the_sender_disk(history, is_acknowledged, is_hol
         history.add_action(15, "partition", 2)
     history.restart(0, 20, "wipe")
     history.deliver(1, 31, history.send(0, 30, "node-1"))
-    assert count_violations(history) == expected
+    assert history.count_violations() == expected
 
 
 @pytest.mark.parametrize(
@@ -231,8 +223,8 @@ def test_gap_notice_needs_a_full_ring_or_no_holder(history, later_count, is_read
         history.add_action(15, "partition", 1)
     history.notice_gap(1, 20, first)
     history.deliver(1, 20, *later_messages)
-    summary = history.check().summary
-    assert (summary["safety_violation_counts"], summary["gap_notice_count"]) == (expected, 1)
+    assert history.count_violations() == expected
+    assert history.check().summary["gap_notice_count"] == 1
 
 
 @pytest.mark.parametrize(
@@ -261,7 +253,7 @@ def test_gap_notice_is_avoidable_once_a_returned_holder_can_have_been_heard(
     history.deliver(1, notice_s, later)
     history.deliver(1, 400, hidden, is_late=True)
     expected = {"avoidable_gap_notice": 1, "message_reordered": 1} if is_avoidable else {}
-    assert count_violations(history) == expected
+    assert history.count_violations() == expected
 
 
 def test_unheard_holder_excuses_no_gap_notice_while_another_is_connected(history):
@@ -270,37 +262,37 @@ def test_unheard_holder_excuses_no_gap_notice_while_another_is_connected(history
     history.add_action(20, "partition", 0)
     history.add_action(200, "heal")
     history.notice_gap(1, 210, hidden)
-    assert count_violations(history) == {"avoidable_gap_notice": 1}
+    assert history.count_violations() == {"avoidable_gap_notice": 1}
 
 
 def test_delivery_of_an_unknown_or_altered_message_is_reported(history):
     history.record(1, 11, "delivery", history.send(0, 10), "#all", "altered")
     history.record(2, 11, "delivery", (0, 1, 1), "#all", "invented")
-    assert count_violations(history) == {"message_not_sent": 2}
+    assert history.count_violations() == {"message_not_sent": 2}
 
 
 def test_delivery_to_another_node_is_reported(history):
     history.deliver(2, 11, history.send(0, 10, "node-1"))
-    assert count_violations(history) == {"message_misdelivered": 1}
+    assert history.count_violations() == {"message_misdelivered": 1}
 
 
 def test_reused_message_id_is_reported(history):
     history.record(0, 11, "send", history.send(0, 10), "#all", "again")
-    assert count_violations(history) == {"version_reused": 1}
+    assert history.count_violations() == {"version_reused": 1}
 
 
 def test_acknowledgement_needs_a_synced_sender_copy(history):
-    message = history.send(0, 10, is_synced=False)
+    message = history.send(0, 10, "node-2", is_synced=False)
     history.hold(1, 11, message)
     history.acknowledge(12, message)
-    assert count_violations(history) == {"ack_without_owner_copy": 1}
+    assert history.count_violations() == {"ack_without_owner_copy": 1}
 
 
 def test_acknowledgement_before_the_second_sync_is_reported(history):
-    message = history.send(0, 10)
+    message = history.send(0, 10, "node-2")
     history.hold(1, 12.01, message)
     history.acknowledge(12, message)
-    assert count_violations(history) == {"ack_without_second_holder": 1}
+    assert history.count_violations() == {"ack_without_second_holder": 1}
 
 
 def test_receipt_before_delivery_is_reported(history):
@@ -308,28 +300,28 @@ def test_receipt_before_delivery_is_reported(history):
     history.hold(2, 11, message)
     history.record(0, 12, "receipt", message)
     history.deliver(1, 13, message)
-    assert count_violations(history) == {"receipt_without_delivery": 1}
+    assert history.count_violations() == {"receipt_without_delivery": 1}
 
 
 def test_overwriting_an_unacknowledged_entry_is_reported(history):
     first, second = history.send(0, 10), history.send(0, 11, is_synced=False)
     history.record(0, 11, "sync", str(first), second, False)
-    assert count_violations(history) == {"unacknowledged_message_evicted": 1}
+    assert history.count_violations() == {"unacknowledged_message_evicted": 1}
 
 
-@pytest.mark.parametrize("excuse", [None, "wipe", "ring"])
+@pytest.mark.parametrize("excuse", [None, "wipes", "ring"])
 def test_acknowledged_message_that_no_node_holds_is_lost(history, excuse):
     message = history.send(0, 10)
     history.hold(1, 11, message)
     history.acknowledge(12, message)
     for _ in range(128 if excuse == "ring" else 127):
         history.send(0, 13)
-    history.evict(0, 20, message)
-    if excuse == "wipe":
-        history.restart(1, 30, "wipe")
-    else:
-        history.evict(1, 30, message)
-    assert count_violations(history) == ({} if excuse else {"acknowledged_write_lost": 1})
+    for node in (0, 1):
+        if excuse == "wipes":
+            history.restart(node, 30, "wipe")
+        else:
+            history.evict(node, 30, message)
+    assert history.count_violations() == ({} if excuse else {"acknowledged_write_lost": 1})
 
 
 @pytest.mark.parametrize(
@@ -344,7 +336,7 @@ def test_message_without_a_body_is_excused_only_if_destroyed_unacknowledged(hist
         history.acknowledge(12, waiting)
     history.restart(0, 20, None if case == "restart" else "wipe")
     history.deliver(1, 31, history.send(0, 30, "node-1"))
-    assert ("loss_without_gap_notice" in count_violations(history)) is is_lost
+    assert ("loss_without_gap_notice" in history.count_violations()) is is_lost
 
 
 @pytest.mark.parametrize(("delivered_s", "count"), [(11, 0), (13, 1), (None, 1)])
@@ -354,4 +346,4 @@ def test_confirmation_before_delivery_is_reported(history, delivered_s, count):
     history.record(0, 12, "confirmations", message, [1, 2])
     if delivered_s:
         history.deliver(1, delivered_s, message)
-    assert count_violations(history) == ({"confirmation_without_delivery": 1} if count else {})
+    assert history.count_violations() == ({"confirmation_without_delivery": 1} if count else {})

@@ -176,7 +176,9 @@ def test_earlier_write_wins_across_a_lost_disk_only_by_the_rule(
     elif case in ("restored", "wiped again"):
         history.restart(0, 40, "restore" if case == "restored" else "wipe")
     history.show(1, 60, earlier)
-    assert [kind for kind in list_kinds(history) if kind != "stuck_copy"] == [expected_kind]
+    node_count = 2 if case == "adopted over a write of this boot" else 1  # The owner too.
+    kinds = [kind for kind in list_kinds(history) if kind != "stuck_copy"]
+    assert kinds == [expected_kind] * node_count
 
 
 @pytest.mark.parametrize(

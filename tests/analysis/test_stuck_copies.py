@@ -43,6 +43,7 @@ def test_restarted_owner_that_stays_gone_everywhere_misses_the_staleness_promise
     history.boot(0, 220)
     history.republish(copy, 220)
     result = history.check()
-    assert (result.summary["stuck_copy_count"], result.exit_status) == (2, 0)
+    assert (result.summary["stuck_copy_count"], result.exit_status) == (2, 1)
+    assert result.summary["safety_violation_counts"] == {"gone_while_connected": 2}
     assert result.summary["promises"]["staleness"]["outcome"] == "missed"
     assert "stuck" in result.summary["promises"]["staleness"]["evidence"]

@@ -14,6 +14,7 @@ def list_kinds(history, losses, gone_s):
     history.show(1, 2, history.write(0, 1, "here"))
     history.add_frame(500, 0, [1])
     history.record(1, gone_s, "owner_gone", 0)
+    history.apply(0, gone_s, "crash")
     recorder = ChannelRecorder(create_part_sink(history.output_directory, None))
     for time_s, probability in losses.items():
         recorder.record_action(to_microseconds(time_s), "loss", (), str(probability))
@@ -56,10 +57,11 @@ def test_outages_subtract_their_duration_from_the_8_minutes(history, duration_s,
     assert list_kinds(history, {}, 1400) == expected
 
 
-def test_connected_time_is_not_summed_across_a_partition(history):
+@pytest.mark.parametrize(("heal_s", "expected"), [(1031, ["gone_while_connected"]), (1391, [])])
+def test_connected_time_is_summed_across_a_partition(history, heal_s, expected):
     history.add_action(1030, "partition", 1)
-    history.add_action(1031, "heal")
-    assert list_kinds(history, {600: 1, 630: 0}, 1400) == []
+    history.add_action(heal_s, "heal")
+    assert list_kinds(history, {600: 1, 630: 0}, 1400) == expected
 
 
 @pytest.mark.parametrize(
@@ -132,7 +134,7 @@ def test_outage_subtracts_its_duration_from_the_final_connection_to_a_holder(
     history.deliver(1, 31, history.send(0, 30, "node-1"))
     history.add_action(2100, "heal")
     add_outages(history, [2200], duration_s)
-    assert history.check().summary["safety_violation_count"] == expected_count
+    assert history.check().summary["undelivered_message_count"] == expected_count
 
 
 def test_outage_cuts_off_all_nodes_but_one(history):

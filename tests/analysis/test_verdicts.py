@@ -27,6 +27,7 @@ SUMMARY_AT_LIMITS = {
         f"{kind}_staleness_s": {"sample_count": 1, "max": 60}
         for kind in ("position", "telemetry", "status")
     },
+    "undelivered_message_count": 0,
     "message_delivery_ratio": 1,
     "catch_up_delay_s": {"max": 0},
     "convergence_s": 120,
@@ -60,6 +61,7 @@ def test_each_safety_violation_breaks_one_promise(kind):
     [
         ({"false_gone_count": 1}, "gone_and_convergence", "broken"),
         ({"late_gone_count": 1}, "gone_and_convergence", "broken"),
+        ({"undelivered_message_count": 1}, "message_order", "missed"),
         ({"convergence_s": 120.1}, "gone_and_convergence", "missed"),
         (create_unconverged_fields(120), "gone_and_convergence", "missed"),
         (create_unconverged_fields(119.9), "gone_and_convergence", "not tested"),

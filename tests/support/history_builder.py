@@ -98,12 +98,11 @@ class HistoryBuilder:
     def evict(self, node, time_s, message):
         self.record(node, time_s, "sync", str(message), message, True)
 
-    def deliver(self, reader, time_s, *messages, age_s=None, is_late=False):
+    def deliver(self, reader, time_s, *messages, age_s=None, is_late=False, flags=()):
         age_us = None if age_s is None else to_microseconds(age_s)
         for message in messages:
-            self.record(
-                reader, time_s, "delivery", message, *self._contents[message], age_us, is_late
-            )
+            fields = (*self._contents[message], age_us, is_late, *flags)
+            self.record(reader, time_s, "delivery", message, *fields)
 
     def notice_reset(self, reader, time_s, message):
         """Name the session of `message`."""
@@ -155,8 +154,26 @@ class HistoryBuilder:
         finalize_history(directory, scenario_name="test", end_us=end_us, **defaults | settings)
 
     def check(self, **settings):
-        self.finalize(**settings)
+        if not (self.output_directory / SCENARIO_DIRECTORY_NAME).exists():
+            self.finalize(**settings)
         return check_run(self.output_directory)
+
+    def count_violations(self):
+        """Count by kind, without `message_stalled`: most histories serve only the tested reader."""
+        counts = self.check().summary["safety_violation_counts"]
+        return {kind: count for kind, count in counts.items() if kind != "message_stalled"}
+
+    def list_broken_promises(self):
+        """Return the kinds of violation by verdict key. The exit status must agree."""
+        result = self.check()
+        verdicts = result.summary["promises"]
+        keys = [key for key, verdict in verdicts.items() if verdict["outcome"] == "broken"]
+        assert result.exit_status == bool(keys)
+        kinds = sorted({each.kind for each in result.violations})
+        return {
+            key: [kind for kind in kinds if kind.replace("_", " ") in verdicts[key]["evidence"]]
+            for key in keys
+        }
 
     def read_details(self, name):
         with (self.output_directory / "details" / f"{name}.csv").open(encoding="utf-8") as file:

@@ -96,6 +96,12 @@ class PassiveNode:
     def begin_shutdown(self, now_us):
         self.log_input("shutdown", now_us)
 
+    def list_owners(self, now_us):
+        return []
+
+    def get_owner(self, now_us, address):
+        return None
+
 
 class ChaoticNode(PassiveNode):
     """Derives each action from a hash of all its inputs, so any difference in them spreads."""

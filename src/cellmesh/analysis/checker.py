@@ -11,6 +11,7 @@ import numpy as np
 
 from cellmesh.analysis.checks.messages import check_messages
 from cellmesh.analysis.checks.owners import check_owners
+from cellmesh.analysis.checks.reads import check_reads
 from cellmesh.analysis.checks.roster import check_roster
 from cellmesh.analysis.checks.stuck import check_stuck_copies
 from cellmesh.analysis.details import DetailWriter, NamedLag, NamedViolation, name_lags
@@ -30,6 +31,7 @@ from cellmesh.analysis.truth.run import Run
 from cellmesh.analysis.verdicts import judge_promises
 from cellmesh.analysis.violations import (
     SEPARATELY_COUNTED_KINDS,
+    TIMING_KINDS,
     UNAVOIDABLE_KINDS,
     ViolationKind,
     ViolationLog,
@@ -47,6 +49,7 @@ class CheckResult:
     violations: list[NamedViolation]  # In time order, with false and late gone reports.
     stuck_copies: list[NamedViolation]
     lags: list[NamedLag]  # What converged last in each quiet period, latest first.
+    undelivered_messages: list[NamedViolation]  # Still within reach when the run ended.
 
     @property
     def exit_status(self) -> int:
@@ -125,12 +128,12 @@ def check_run(
         summary["wall_time_s"] = round(time.monotonic() - started_at, 3)
     with open_replacement(summary_path) as file:
         file.write(json.dumps(summary, indent=2, allow_nan=False) + "\n")
-    findings = [each for each in violations if each.kind not in UNAVOIDABLE_KINDS]
     return CheckResult(
         summary,
-        [each for each in findings if each.kind != ViolationKind.STUCK_COPY],
-        [each for each in findings if each.kind == ViolationKind.STUCK_COPY],
+        [each for each in violations if each.kind not in (*TIMING_KINDS, *UNAVOIDABLE_KINDS)],
+        [each for each in violations if each.kind == ViolationKind.STUCK_COPY],
         lags,
+        [each for each in violations if each.kind == ViolationKind.UNDELIVERED_MESSAGE],
     )
 
 
@@ -144,6 +147,7 @@ def _run_checks(run: Run, totals: ReaderTotals, job_count: int) -> ViolationLog:
     checks = [
         partial(check_owners, run, totals.first_held_us),
         partial(check_messages, run),
+        partial(check_reads, run),
         partial(check_roster, run),
         partial(check_stuck_copies, run, totals.outdated_periods, totals.first_held_us),
     ]

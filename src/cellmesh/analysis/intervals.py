@@ -96,3 +96,9 @@ class IntervalSet:
         """Return the end of the interval of each key that contains each time, or -1."""
         ends_us: Integers = self._find_bounds(self.ends_us, keys, times_us)
         return ends_us
+
+    def find_last_starts(self, keys: Integers, times_us: Integers) -> Integers:
+        """Return the last start of each key at or before each time, or -1."""
+        indexes = self._sort_keys.searchsorted(combine_keys(keys, times_us), "right")
+        is_found = np.append(-1, self.keys)[indexes] == keys
+        return np.where(is_found, np.append(-1, self.starts_us)[indexes], -1)

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from cellmesh.analysis.checks.gone import GoneChecker
+from cellmesh.analysis.checks.holders import HeldCopyChecker
 from cellmesh.analysis.checks.readers import ShownCopyChecker
 from cellmesh.analysis.checks.stuck import list_outdated_periods
 from cellmesh.analysis.history.reading import hash_columns
@@ -51,6 +52,7 @@ class ReaderPass:
         self._run = run
         self._resets = ResetIndex(run.history)
         self._copy_checker = ShownCopyChecker(run)
+        self._held_copy_checker = HeldCopyChecker(run)
         self._gone_checker = GoneChecker(run)
         self.sampler = StalenessSampler(run)
         self.periods = list_quiet_periods(run)
@@ -85,6 +87,7 @@ class ReaderPass:
         view = ReaderView(reader, copies, run.versions, self._resets)
         pairs = run.connectivity.compute_pair_intervals(reader)
         self._copy_checker.check_reader(view, copies, totals.log)
+        self._held_copy_checker.check_reader(view, copies, totals.log)
         self._gone_checker.check_reader(view, pairs, totals.log)
         totals.outdated_periods.append(list_outdated_periods(run, view, pairs.connected))
         self.sampler.sample_reader(view, pairs.settled, totals.samples)

@@ -16,6 +16,7 @@ VERSION_KINDS = {
     ViolationKind.EPOCH_DECREASED,
     ViolationKind.LATER_WRITE_DISPLACED,
     ViolationKind.UNSTORED_VALUE,
+    ViolationKind.CELL_AGE_UNDERSTATED,
     ViolationKind.VERSION_REUSED,
     ViolationKind.EPOCH_NOT_RAISED,
     ViolationKind.UNWRITTEN_VALUE,
@@ -26,6 +27,7 @@ DURABILITY_KINDS = {
     ViolationKind.ACK_WITHOUT_OWNER_COPY,
     ViolationKind.ACK_WITHOUT_SECOND_HOLDER,
     ViolationKind.ACKNOWLEDGED_WRITE_LOST,
+    ViolationKind.HELD_COPY_LOST,
     ViolationKind.UNACKNOWLEDGED_MESSAGE_EVICTED,
     ViolationKind.RECEIPT_WITHOUT_DELIVERY,
     ViolationKind.CONFIRMATION_WITHOUT_DELIVERY,
@@ -33,10 +35,14 @@ DURABILITY_KINDS = {
 }
 INBOX_KINDS = {
     ViolationKind.MESSAGE_NOT_SENT,
+    ViolationKind.MESSAGE_FLAGS_ALTERED,
     ViolationKind.MESSAGE_MISDELIVERED,
     ViolationKind.MESSAGE_DUPLICATED,
     ViolationKind.MESSAGE_REORDERED,
     ViolationKind.LOSS_WITHOUT_GAP_NOTICE,
+    ViolationKind.HELD_MESSAGE_WITHHELD,
+    ViolationKind.MESSAGE_STALLED,
+    ViolationKind.FALSE_GAP_NOTICE,
     ViolationKind.AVOIDABLE_GAP_NOTICE,
     ViolationKind.LATE_MARK_MISSING,
     ViolationKind.AGE_UNDERSTATED,
@@ -87,7 +93,7 @@ def _judge_inboxes(summary: Figures) -> Verdict:
     if summary["message_delivery_ratio"] < 1:
         share = format_share(1 - summary["message_delivery_ratio"])
         return Verdict(Outcome.MISSED, f"{share} of deliveries between nodes in contact failed.")
-    if summary["catch_up_delay_s"]["max"] is None:
+    if summary["catch_up_delay_s"]["max"] is None or summary["undelivered_message_count"]:
         return Verdict(Outcome.MISSED, "A node never got a message that a node in contact held.")
     return _judge_checked_count(summary["inbox_message_count"], "received message")
 
@@ -156,7 +162,8 @@ def judge_promises(summary: Figures) -> dict[str, Verdict]:
         or _judge_checked_count(summary["acknowledgement_count"], "acknowledgement"),
         "message_order": take_violations(INBOX_KINDS) or _judge_inboxes(summary),
         "staleness": _judge_staleness(summary),
-        "gone_and_convergence": take_violations(GONE_KINDS) or _judge_convergence(summary),
+        "gone_and_convergence": take_violations({*GONE_KINDS, ViolationKind.GONE_WHILE_CONNECTED})
+        or _judge_convergence(summary),
     }
     if remainder := take_violations(set(counts)):
         verdicts["other_checks"] = remainder

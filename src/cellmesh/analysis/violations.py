@@ -10,7 +10,9 @@ The kinds of safety violation:
   Checked only for versions whose `session_id` names a session of their owner. If the owner lowers
   such a sequence, that is a `version_regression`.
 - `later_write_displaced`: A value that its owner stored again replaced a later write that the
-  owner or the reader could know of.
+  owner or the reader could know of, at a reader or on the owner's own disk. A cleared emergency
+  never wins a tie against an active one.
+- `cell_age_understated`: A sampled read stated an age below the time since the client's write.
 - `unstored_value`: A shown copy differs in some field from every version its owner had stored.
 - `version_reused`: One version names two values, or two writes on one disk; or one message id
   names two messages.
@@ -23,13 +25,16 @@ The kinds of safety violation:
 - `ack_without_owner_copy`, `ack_without_second_holder`: At the acknowledgement, the owner had not
   synced the write; or no other node had held the version or synced the message.
 - `acknowledged_write_lost`: An acknowledged version left the owner's disk without a later write.
-  Or an acknowledged message within the ring is held nowhere, and no copy was wiped.
+  Or an acknowledged message within the ring is held nowhere, and a holder evicted it.
+- `held_copy_lost`: A node held an acknowledged version, and booted from that disk without it.
 - `unacknowledged_message_evicted`: A sender dropped a message before its acknowledgement.
 - `message_expired_early`: A sender was told that a message within the ring had expired.
 - `receipt_without_delivery`, `confirmation_without_delivery`: A receipt or a confirmation came
   before the recipient's inbox had the message.
 - `message_not_sent`, `message_misdelivered`: An inbox entry has an unknown id or altered content,
   or is at a node that it was not addressed to.
+- `message_flags_altered`: An inbox entry's flags are not those of the send, or an urgent one lacks
+  the position that its sender had stored in that boot.
 - `message_duplicated`, `message_reordered`: Judged against the inbox on the reader's current disk.
   Order is the sender's send order, across sessions. A delivery that is marked late after a
   justified gap notice is no reordering.
@@ -39,12 +44,22 @@ The kinds of safety violation:
 - `false_history_reset`: A reset notice names a sender that has lost no disk, or a session that it
   never had.
 - `loss_without_gap_notice`: A reader got a sender's later message, but never this one nor its gap
-  notice. Not a loss: a send that was refused, or interrupted during its sync; one destroyed
-  unacknowledged with its sender's disk; one that a reset notice stands for; one for which no such
-  notice was due, unless the reader ends the run with 120 s of connection to a holder. A notice
-  from number 0 stands for every earlier message that the sender's disk knew at that session's
-  start, or whose numbers that session continues.
-- `avoidable_gap_notice`: The missed message was within the ring and held by a connected node.
+  notice. Each disk of the reader is judged. Not a loss: a send that was refused, or interrupted
+  during its sync; one whose only copy was destroyed with its sender's disk; and, unless it is
+  stalled, one that a reset notice stands for or for which no such notice was due. A notice from
+  number 0 stands for every earlier message that the sender's disk knew at that session's start,
+  or whose numbers that session continues.
+- `held_message_withheld`: A reader's disk ends with a message that is for it and readable, but not
+  in its inbox. The inbox has its gap notice or a successor, or has waited for 20 minutes.
+- `message_stalled`: A message has left its sender, and has no outcome at a reader after 20 minutes
+  of connection to a holder, in which no earlier one of that sender arrived. An evicted message
+  counts as held if it is its sender's last to that recipient.
+- `false_gap_notice`: Its range has a delivered message, or ends above the session's last number.
+- `avoidable_gap_notice`: The missed message was within the ring and held by a connected node. So
+  was the identity of its sender, if it is a walk-in's direct message.
+- `gone_while_connected`: An owner stayed gone after the reader accepted a frame from it, or through
+  8 connected minutes. Or it was reported gone although several connections within the last 14.5
+  minutes add up to 8.
 - `unsigned_roster_change`: A node has a change that the administrator did not make.
 - `revoked_radio_accepted`: A node accepted a frame, message or cell of a radio after it had the
   revocation.
@@ -65,6 +80,7 @@ class ViolationKind(StrEnum):
     EPOCH_DECREASED = "epoch_decreased"
     LATER_WRITE_DISPLACED = "later_write_displaced"
     UNSTORED_VALUE = "unstored_value"
+    CELL_AGE_UNDERSTATED = "cell_age_understated"
     # What an owner stores.
     VERSION_REUSED = "version_reused"
     EPOCH_NOT_RAISED = "epoch_not_raised"
@@ -75,20 +91,27 @@ class ViolationKind(StrEnum):
     ACK_WITHOUT_OWNER_COPY = "ack_without_owner_copy"
     ACK_WITHOUT_SECOND_HOLDER = "ack_without_second_holder"
     ACKNOWLEDGED_WRITE_LOST = "acknowledged_write_lost"
+    HELD_COPY_LOST = "held_copy_lost"
     UNACKNOWLEDGED_MESSAGE_EVICTED = "unacknowledged_message_evicted"
     RECEIPT_WITHOUT_DELIVERY = "receipt_without_delivery"
     CONFIRMATION_WITHOUT_DELIVERY = "confirmation_without_delivery"
     MESSAGE_EXPIRED_EARLY = "message_expired_early"
     # Inboxes.
     MESSAGE_NOT_SENT = "message_not_sent"
+    MESSAGE_FLAGS_ALTERED = "message_flags_altered"
     MESSAGE_MISDELIVERED = "message_misdelivered"
     MESSAGE_DUPLICATED = "message_duplicated"
     MESSAGE_REORDERED = "message_reordered"
     LOSS_WITHOUT_GAP_NOTICE = "loss_without_gap_notice"
+    HELD_MESSAGE_WITHHELD = "held_message_withheld"
+    MESSAGE_STALLED = "message_stalled"
+    FALSE_GAP_NOTICE = "false_gap_notice"
     AVOIDABLE_GAP_NOTICE = "avoidable_gap_notice"
     LATE_MARK_MISSING = "late_mark_missing"
     AGE_UNDERSTATED = "age_understated"
     FALSE_HISTORY_RESET = "false_history_reset"
+    # Gone reports.
+    GONE_WHILE_CONNECTED = "gone_while_connected"
     # The roster.
     UNSIGNED_ROSTER_CHANGE = "unsigned_roster_change"
     REVOKED_RADIO_ACCEPTED = "revoked_radio_accepted"
@@ -98,6 +121,7 @@ class ViolationKind(StrEnum):
     FALSE_GONE = "false_gone"
     LATE_GONE = "late_gone"
     STUCK_COPY = "stuck_copy"
+    UNDELIVERED_MESSAGE = "undelivered_message"
     LATE_AFTER_DISK_LOSS = "late_after_disk_loss"
     SHOWN_THROUGH_CARRIER = "shown_through_carrier"
     UNORDERED_AFTER_DISK_LOSS = "unordered_after_disk_loss"
@@ -109,10 +133,11 @@ UNAVOIDABLE_KINDS = (
     ViolationKind.SHOWN_THROUGH_CARRIER,
     ViolationKind.UNORDERED_AFTER_DISK_LOSS,
 )
+TIMING_KINDS = (ViolationKind.STUCK_COPY, ViolationKind.UNDELIVERED_MESSAGE)  # Slow, not wrong.
 SEPARATELY_COUNTED_KINDS = (
     ViolationKind.FALSE_GONE,
     ViolationKind.LATE_GONE,
-    ViolationKind.STUCK_COPY,
+    *TIMING_KINDS,
     *UNAVOIDABLE_KINDS,
 )
 

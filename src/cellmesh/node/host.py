@@ -14,6 +14,7 @@ from typing import Protocol
 from cellmesh.analysis.history.recorder import NodeRecorder
 from cellmesh.analysis.history.schema import EventType
 from cellmesh.node.clock import NodeClock
+from cellmesh.node.read_recording import ReadRecorder
 from cellmesh.node.recording import record_event
 from cellmesh.node.writes import (
     CellWrite,
@@ -128,6 +129,7 @@ class NodeHost:
         self.state = HostState.STOPPED
         self.node: MeshNode | None = None  # For reads. It is None while the node is stopped.
         self.due_us = NEVER_US
+        self._reads: ReadRecorder | None = None
         self._node_factory = node_factory
         self._options = options
         self._driver = driver
@@ -184,6 +186,9 @@ class NodeHost:
         self.node = self._node_factory(
             BootContext(self.provisioning, records, rng, wall_clock_s, self._options)
         )
+        self._reads = ReadRecorder(self.recorder, self.provisioning, self.node)
+        if records:
+            self._reads.record_loaded_copies(time_us)
         self._is_ready = True
         self._apply_effects(time_us, self.node)
 
@@ -334,6 +339,10 @@ class NodeHost:
                 message_id = _send_message(node, now_us, write)
                 self.recorder.record_send(time_us, message_id, write.recipient, write.text)
                 self.recorder.record_flags(time_us, write.is_urgent, write.needs_confirmation)
+                if (write.is_urgent or write.needs_confirmation) and not isinstance(
+                    node, AlertingNode
+                ):
+                    self.recorder.record_ignored_flags(time_us)
                 self._report_write = lambda _: self._write_callbacks.popleft()(message_id)
             elif isinstance(write, RosterWrite):
                 entry = self._change_roster(node, time_us, write.change)
@@ -409,6 +418,8 @@ class NodeHost:
         for event in effects.events:
             record_event(recorder, time_us, event)
             is_shutdown_complete |= type(event) is ShutdownCompleted
+        assert self._reads is not None
+        self._reads.record_reads(time_us, self.clock.to_monotonic_us(time_us), effects)
         if self._report_write is not None:
             report_write, self._report_write = self._report_write, None
             report_write(time_us)
@@ -458,7 +469,7 @@ class NodeHost:
         self.recorder.record_lifecycle(time_us, event_type)
         self.store.close()
         self.state = HostState.STOPPED
-        self.node = self._syncing_effects = self._report_write = None
+        self.node = self._reads = self._syncing_effects = self._report_write = None
         self._is_ready = False
         self.due_us = self._shutdown_deadline_us = NEVER_US
         self._queued_inputs.clear()

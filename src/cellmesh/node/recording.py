@@ -30,9 +30,16 @@ def record_event(recorder: NodeRecorder, time_us: int, event: Event) -> None:
         case CellAcknowledged():
             recorder.record_cell_acknowledgement(time_us, event.copy)
         case MessageDelivered():
-            is_marked = event.is_late or event.is_order_unknown
             recorder.record_delivery(
-                time_us, event.message_id, event.recipient, event.text, event.age_us, is_marked
+                time_us,
+                event.message_id,
+                event.recipient,
+                event.text,
+                event.age_us,
+                event.is_late or event.is_order_unknown,
+                event.is_urgent,
+                event.needs_confirmation,
+                event.position,
             )
         case MessageAcknowledged():
             recorder.record_message_acknowledgement(time_us, event.message_id)

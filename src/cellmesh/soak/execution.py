@@ -1,9 +1,12 @@
 """Runs one case and judges it."""
 
 import heapq
+import tempfile
 import traceback
+from dataclasses import replace
 from pathlib import Path
 
+from cellmesh.analysis.checker import CheckResult
 from cellmesh.analysis.history.reading import History
 from cellmesh.analysis.truth.run import Run
 from cellmesh.protocol.interface import NodeFactory
@@ -16,10 +19,11 @@ from cellmesh.soak.context import FaultContext
 from cellmesh.soak.convergence import check_convergence
 from cellmesh.soak.findings import Finding
 from cellmesh.soak.fire_day import check_confirmations
-from cellmesh.soak.injection_check import InjectionResult, check_injected_frames
+from cellmesh.soak.injection_check import check_injected_frames
 from cellmesh.soak.roster_changes import change_roster, check_roster_convergence
 
 LATE_PARTITION_DELAY_S = 100  # From the end of the faults.
+EXTENSION_S = 1500  # More quiet after the end of a case, in which a stall reaches its limit.
 TRACE_FILE_NAME = "faults.log"
 ERROR_FILE_NAME = "error.log"
 
@@ -65,28 +69,48 @@ def describe_exception(error: BaseException) -> Finding:
     )
 
 
+def play_case(
+    case: SoakCase, context: FaultContext, output_directory: Path, extension_s: float = 0
+) -> CheckResult:
+    """Return the checker's result, without the violations that an undetectable replay explains."""
+    play_faults(case, context)
+    play_recovery(case, context)
+    context.simulation.advance_to(to_microseconds(case.scenario.settings.end_s + extension_s))
+    result = context.simulation.finish()
+    if not context.has_injected_frames:
+        return result
+    injections = check_injected_frames(Run(History(output_directory)))
+    context.findings += injections.findings
+    violations = [each for each in result.violations if not injections.is_replay_effect(each)]
+    return replace(result, violations=violations)
+
+
 def run_case(
     case: SoakCase, output_directory: Path, node_factory: NodeFactory | None = None
 ) -> list[Finding]:
     """Return the failed checks. The history and the trace of faults stay in `output_directory`."""
-    simulation = Simulation(RunSetup(case.scenario, case.protocol), output_directory, node_factory)
-    context = FaultContext(simulation, case.fault_end_s)
+
+    def create_context(directory: Path) -> FaultContext:
+        simulation = Simulation(RunSetup(case.scenario, case.protocol), directory, node_factory)
+        return FaultContext(simulation, case.fault_end_s)
+
+    context = create_context(output_directory)
     findings = context.findings
     try:
-        play_faults(case, context)
-        play_recovery(case, context)
-        result = simulation.finish()
-        injections = InjectionResult()
-        if context.has_injected_frames:
-            injections = check_injected_frames(History(output_directory))
-        findings += injections.findings
+        result = play_case(case, context, output_directory)
+        violations = result.violations
+        if result.undelivered_messages:  # Only a longer run can tell a stall from a delay.
+            with tempfile.TemporaryDirectory(prefix="cellmesh-soak-") as name:
+                extended = play_case(case, create_context(Path(name)), Path(name), EXTENSION_S)
+            end_us = to_microseconds(case.scenario.settings.end_s)
+            violations = violations + [
+                each for each in extended.violations if each.time_us > end_us
+            ]
         findings += (
-            Finding(violation.kind, str(violation))
-            for violation in result.violations
-            if not injections.is_replay_effect(violation)
+            Finding(each.kind, str(each))
+            for each in (*violations, *result.stuck_copies, *result.undelivered_messages)
         )
-        findings += (Finding(each.kind, str(each)) for each in result.stuck_copies)
-        radio = simulation.provisionings[0].network.radio
+        radio = context.simulation.provisionings[0].network.radio
         findings += check_convergence(result, radio, output_directory)
         if any(message.flags for message in case.scenario.messages):
             findings += check_confirmations(Run(History(output_directory)))

@@ -50,6 +50,7 @@ class GoneChecker:
         frames, receptions = history.frames, history.receptions
         self._reports = GoneReports(history)
         self._states = GoneStates(history)
+        self._revoked_us = run.roster.list_revocation_times_us()
         # Nodes that wrote format 1 reported only the owners that they had shown.
         self._is_expected = np.array(
             [
@@ -78,12 +79,13 @@ class GoneChecker:
         )
         is_accepted = np.zeros(len(is_genuine), bool)
         is_accepted[frame_rows[accepted]] = True
-        self._shutdowns = [
-            _Shutdown(
-                owner, time_us, next_boot_us, self._find_notice_holders(owner, time_us, is_accepted)
+        self._shutdowns = []
+        for owner, time_us, next_boot_us in run.lifecycle.shutdowns:
+            holders = np.union1d(
+                self._find_notice_holders(owner, time_us, is_accepted),
+                self._find_witnesses(owner, time_us, frame_rows),
             )
-            for owner, time_us, next_boot_us in run.lifecycle.shutdowns
-        ]
+            self._shutdowns.append(_Shutdown(owner, time_us, next_boot_us, holders))
         self._shutdowns_by_owner: defaultdict[int, list[_Shutdown]] = defaultdict(list)
         for shutdown in self._shutdowns:
             self._shutdowns_by_owner[shutdown.owner].append(shutdown)
@@ -126,29 +128,55 @@ class GoneChecker:
         first_notice_us = frames["end_us"][is_candidate].min(initial=NEVER_US)
         return self._reports.find_readers(owner, first_notice_us, shutdown_us + SHUTDOWN_NOTICE_US)
 
+    def _find_witnesses(self, owner: int, shutdown_us: int, frame_rows: Integers) -> Integers:
+        """Return the nodes that accepted every frame from a shutdown request to its completion.
+
+        Each has the notice, whichever frame carried it. Without any frame, every node is one.
+        `frame_rows` is by reception.
+        """
+        history, stop_us = self._run.history, self._run.lifecycle.stops_us.get((owner, shutdown_us))
+        if stop_us is None:
+            return np.empty(0, np.int64)
+        frames, receptions = history.frames, history.receptions
+        starts_us = frames["start_us"]
+        is_sent = (frames["sender"] == owner) & (shutdown_us <= starts_us) & (starts_us <= stop_us)
+        bounds = frame_rows.searchsorted(np.flatnonzero(is_sent)[:, None] + [0, 1])
+        rows = expand_ranges(bounds[:, 0], bounds[:, 1] - bounds[:, 0])
+        receivers = receptions["receiver"][rows[receptions["is_accepted"][rows]]]
+        return np.flatnonzero(np.bincount(receivers, minlength=history.node_count) == len(bounds))
+
     def check_reader(self, view: ReaderView, pairs: PairIntervals, log: ViolationLog) -> None:
-        self._check_false_reports(view, pairs.connected, log)
+        false_reports = self._check_false_reports(view, pairs.connected, log)
+        if self._run.history.manifest.format_version > 1:  # Format 1 has no withdrawals.
+            self._check_standing_reports(view, pairs.connected, false_reports, log)
         self._check_late_reports(view, pairs, log)
 
     def _check_false_reports(
         self, view: ReaderView, connected: IntervalSet, log: ViolationLog
-    ) -> None:
+    ) -> set[tuple[int, int]]:
+        """Return (owner, time_us) of each false report."""
         owners, times_us = self._reports.list_transitions(view)
-        if not len(owners):
-            return
-        connected_us = self._find_sufficient_connections(connected, owners, times_us)
+        totals_us, longest_us = self._run.outages.measure_overlaps_us(
+            connected, owners, times_us - EARLIEST_GONE_US, times_us
+        )
         accepted_us = self._find_last_acceptances(view.reader, owners, times_us)
-        for index in np.flatnonzero((connected_us >= 0) | (accepted_us >= 0)).tolist():
+        is_false = (totals_us >= SUFFICIENT_CONNECTION_US) | (accepted_us >= 0)
+        false_reports = set()
+        for index in np.flatnonzero(is_false & (times_us < self._revoked_us[owners])).tolist():
             owner, time_us = int(owners[index]), int(times_us[index])
-            is_revoked = self._run.roster.revoked_us.get(owner, NEVER_US) <= time_us
-            if is_revoked or self._is_after_shutdown(view, owner, time_us):
+            if self._is_after_shutdown(view, owner, time_us):
                 continue
+            kind = ViolationKind.FALSE_GONE
             if accepted_us[index] >= 0:
                 detail = f"the reader accepted a frame from it at {format_time(accepted_us[index])}"
+            elif longest_us[index] >= SUFFICIENT_CONNECTION_US:
+                detail = f"it was connected for {format_time(longest_us[index])} without a break"
             else:
-                start_us = connected_us[index]
-                detail = f"it was connected for 8 minutes or more from {format_time(start_us)}"
-            log.add(time_us, ViolationKind.FALSE_GONE, view.reader, owner, detail)
+                kind = ViolationKind.GONE_WHILE_CONNECTED
+                detail = f"its connections add up to {format_time(totals_us[index])}"
+            log.add(time_us, kind, view.reader, owner, detail)
+            false_reports.add((owner, time_us))
+        return false_reports
 
     def _find_last_acceptances(self, reader: int, owners: Integers, times_us: Integers) -> Integers:
         """Return the arrival of the last frame accepted in 14.5 minutes before each report, or -1.
@@ -165,21 +193,42 @@ class GoneChecker:
         earlier_us[earlier_us + EARLIEST_GONE_US < times_us] = -1
         return np.where(is_queued, earlier_us, arrivals_us)
 
-    def _find_sufficient_connections(
-        self, connected: IntervalSet, owners: Integers, times_us: Integers
-    ) -> Integers:
-        """Return the start of the last connection that makes each report false, or -1."""
-        first_rows = connected.keys.searchsorted(owners)
-        counts = connected.keys.searchsorted(owners, "right") - first_rows
-        rows, reports = expand_ranges(first_rows, counts), np.arange(len(owners)).repeat(counts)
-        usable_us = self._run.outages.measure_usable_us(
-            np.maximum(connected.starts_us[rows], times_us[reports] - EARLIEST_GONE_US),
-            np.minimum(connected.ends_us[rows], times_us[reports]),
+    def _check_standing_reports(
+        self,
+        view: ReaderView,
+        connected: IntervalSet,
+        false_reports: set[tuple[int, int]],
+        log: ViolationLog,
+    ) -> None:
+        """A report must be withdrawn once its owner is back. `false_reports` are not repeated."""
+        run, reader = self._run, view.reader
+        gone = self._states.compute_intervals(reader)
+        is_first = np.diff(combine_keys(gone.keys, gone.ends_us), prepend=-1) != 0
+        owners, starts_us = gone.keys[is_first], gone.starts_us[is_first]
+        ends_us = np.minimum(gone.ends_us[is_first], run.history.end_us)
+        ends_us = np.minimum(ends_us, run.lifecycle.running.find_ends(reader, starts_us))
+        ends_us = np.minimum(ends_us, self._revoked_us[owners]).clip(starts_us)
+        # A reader that is paused during the sync of a withdrawal has not reported it yet.
+        inputs_us = np.array(
+            [run.lifecycle.find_earliest_input_us(reader, each) for each in ends_us.tolist()],
+            np.int64,
         )
-        is_sufficient = usable_us >= SUFFICIENT_CONNECTION_US
-        starts_us = np.full(len(owners), -1)
-        np.maximum.at(starts_us, reports[is_sufficient], connected.starts_us[rows[is_sufficient]])
-        return starts_us
+        accepted_us = self._recently_accepted.find_last_starts(
+            self._get_pairs(reader, owners), inputs_us
+        )
+        boots_us = run.lifecycle.running.find_starts(owners, accepted_us.clip(0))
+        is_heard = (accepted_us > starts_us) & (boots_us >= 0)
+        is_heard &= accepted_us >= boots_us + SHUTDOWN_NOTICE_US
+        longest_us = run.outages.measure_overlaps_us(connected, owners, starts_us, ends_us)[1]
+        for index in np.flatnonzero(is_heard | (longest_us >= SUFFICIENT_CONNECTION_US)).tolist():
+            owner, start_us, end_us = (int(each[index]) for each in (owners, starts_us, ends_us))
+            if (owner, start_us) in false_reports or view.has_shown_owner(owner, start_us, end_us):
+                continue
+            cause = "it was connected for 8 minutes"
+            if is_heard[index]:
+                cause = f"the reader accepted a frame from it at {format_time(accepted_us[index])}"
+            detail = f"is gone from {format_time(start_us)} until now, although {cause}"
+            log.add(end_us, ViolationKind.GONE_WHILE_CONNECTED, reader, owner, detail)
 
     def _is_after_shutdown(self, view: ReaderView, owner: int, time_us: int) -> bool:
         """A notice may arrive after the owner's next boot, until the reader shows that boot."""
@@ -209,11 +258,12 @@ class GoneChecker:
                 (bridged, _BRIDGED),
             )
         ]
+        active = self._run.lifecycle.active
         for owner, time_us, next_boot_us, holders in self._shutdowns:
             deadline_us = self._run.outages.add_usable_time(time_us, SHUTDOWN_NOTICE_US)
-            if (
-                pairs.settled.find_ends(owner, time_us - 1) >= 0
-                and (pairs.connected.find_ends(holders, time_us) >= deadline_us).any()
+            is_holder = reader in holders and active.find_ends(reader, time_us) >= deadline_us
+            if pairs.settled.find_ends(owner, time_us - 1) >= 0 and (
+                is_holder or (pairs.connected.find_ends(holders, time_us) >= deadline_us).any()
             ):
                 windows.append(np.array([[owner], [deadline_us], [next_boot_us], [_SHUT_DOWN]]))
         return np.concatenate(windows, axis=1)

@@ -2,14 +2,17 @@
 
 Two runs of one owner that never heard of each other have no provable order. The later wall-clock
 time then wins if both clocks were set, and otherwise the owner's present disk. A reader that knew
-an earlier message gets a history reset notice before the next one.
+an earlier message gets a history reset notice before the next one. That tie-break never ends an
+emergency.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable
 
 import numpy as np
 
 from cellmesh.analysis.checks.epochs import has_raised_epoch
+from cellmesh.analysis.history.reading import NULL
 from cellmesh.analysis.intervals import NEVER_US, SECOND_US
 from cellmesh.analysis.truth.messages import LateDelivery, Message, ResetNotice
 from cellmesh.analysis.truth.run import Run
@@ -32,8 +35,11 @@ def _compare_wall_clocks(run: Run, owner: int, first_us: int, second_us: int) ->
     return readings_s[0] > readings_s[1] - CLOCK_RESOLUTION_S
 
 
-def _has_inherited_write(run: Run, owner: int, write_rank: int, time_us: int) -> bool:
-    stored_us = run.versions.stored_us[run.versions.write_ranks == write_rank]
+def _has_inherited_write(
+    run: Run, owner: int, write_rank: int, time_us: int, before_rank: int | None = None
+) -> bool:
+    ranks = slice(write_rank, before_rank)
+    stored_us = run.versions.stored_us[ranks][run.versions.write_ranks[ranks] == write_rank]
     return any(run.disks.is_inherited(owner, each, time_us) for each in stored_us.tolist())
 
 
@@ -56,6 +62,9 @@ def is_earlier_write_winner(run: Run, rank: int, displaced_rank: int, time_us: i
         run, earlier_rank, later_us
     ):
         return False
+    is_call, is_displaced_call = map(versions.is_active_emergency, (rank, displaced_rank))
+    if is_call != is_displaced_call:
+        return is_call
     is_winner = _compare_wall_clocks(run, owner, earlier_us, later_us)
     if is_winner is None:
         return _has_inherited_write(run, owner, earlier_rank, time_us) and not (
@@ -86,13 +95,25 @@ def are_later_writes_lost(run: Run, view: ReaderView, row: int) -> bool:
 class InboxExemptions:
     def __init__(self, run: Run) -> None:
         self._run = run
+        # By owner: when it stored a write of its own that its disk lacked, and so knew of a loss.
+        self._adopted_us: defaultdict[int, list[int]] = defaultdict(list)
+        versions = run.versions
+        for rank in np.flatnonzero(versions.origin_version_ids != NULL).tolist():
+            owner, time_us = int(versions.cells[rank]) // KIND_COUNT, int(versions.stored_us[rank])
+            if run.disks.has_lost_disk(owner, 0, time_us) and not _has_inherited_write(
+                run, owner, versions.write_ranks[rank], time_us, before_rank=rank
+            ):
+                self._adopted_us[owner].append(time_us)
 
     def classify_overtaking(self, delivery: LateDelivery) -> ViolationKind:
         event, message, later_messages, overtaken_us, _, resets = delivery
         if event.is_late and (
             self.is_announced(message, resets)
             or self.is_undetectable(
-                message, self._list_unannounced(delivery), event.node, overtaken_us
+                message,
+                self.list_unannounced(message, later_messages, resets),
+                event.node,
+                overtaken_us,
             )
         ):
             return ViolationKind.LATE_AFTER_DISK_LOSS
@@ -120,9 +141,12 @@ class InboxExemptions:
         """
         first_later_us = min(later.sent_us for later in later_messages)
         return self._is_unknown_to_sender(message, later_messages) and not (
-            overtaken_us < NEVER_US
-            and self._knows_lost_run(
-                reader, overtaken_us, message.sender, message.sent_us, first_later_us
+            any(self._is_loss_known(message, later.sent_us) for later in later_messages)
+            or (
+                overtaken_us < NEVER_US
+                and self._knows_lost_run(
+                    reader, overtaken_us, message.sender, message.sent_us, first_later_us
+                )
             )
         )
 
@@ -149,15 +173,13 @@ class InboxExemptions:
             )
         )
 
-    def _list_unannounced(self, delivery: LateDelivery) -> list[Message]:
+    def list_unannounced(
+        self, message: Message, later_messages: list[Message], resets: Iterable[ResetNotice]
+    ) -> list[Message]:
         """Return the overtaking messages that came before the first notice, or else all."""
-        orders = (
-            reset.newest_order
-            for reset in delivery.resets
-            if self._concerns_loss(reset, delivery.message)
-        )
-        last_order, messages = min(orders, default=-1), delivery.later_messages
-        return [message for message in messages if message.order <= last_order] or messages
+        orders = (reset.newest_order for reset in resets if self._concerns_loss(reset, message))
+        last_order = min(orders, default=-1)
+        return [each for each in later_messages if each.order <= last_order] or later_messages
 
     def _is_inherited(self, message: Message, time_us: int) -> bool:
         synced_us = message.get_first_held_us(message.sender)
@@ -170,6 +192,15 @@ class InboxExemptions:
         return not any(
             self._is_inherited(message, later.sent_us) or later.knows_message(message)
             for later in later_messages
+        )
+
+    def _is_loss_known(self, message: Message, time_us: int) -> bool:
+        """Return whether the sender had adopted a cell between its loss of `message` and then."""
+        return any(
+            message.sent_us < adopted_us < time_us
+            and self._run.disks.is_inherited(message.sender, adopted_us, time_us)
+            and not self._is_inherited(message, adopted_us)
+            for adopted_us in self._adopted_us[message.sender]
         )
 
     def _has_later_wall_clock(self, message: Message, other: Message) -> bool:

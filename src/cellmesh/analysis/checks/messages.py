@@ -1,27 +1,24 @@
 """Promises 2 and 3 for messages: acknowledgements, order, and no loss without a gap notice."""
 
-from itertools import groupby
-from operator import attrgetter
-
 import numpy as np
 
+from cellmesh.analysis.checks.inboxes import check_inboxes
 from cellmesh.analysis.checks.lost_disk import InboxExemptions
 from cellmesh.analysis.history.reading import NULL, Event
 from cellmesh.analysis.history.schema import EventType
 from cellmesh.analysis.intervals import NEVER_US
 from cellmesh.analysis.truth.components import INACTIVE
 from cellmesh.analysis.truth.connectivity import SETTLED_CONNECTION_US
+from cellmesh.analysis.truth.lifecycle import MIN_CLOCK_RATE
 from cellmesh.analysis.truth.messages import LateDelivery, Message
 from cellmesh.analysis.truth.run import Run
 from cellmesh.analysis.violations import ViolationKind, ViolationLog, format_time
-
-MAX_SEND_DURATION_US = 10_000  # One disk sync.
-MIN_CLOCK_RATE = 1 - 20e-6  # Holders measure an age with their monotonic clocks, which drift.
 
 
 def check_messages(run: Run, log: ViolationLog) -> None:
     _check_reports(run, log)
     _check_resets(run, log)
+    _check_notice_ranges(run, log)
     exemptions = InboxExemptions(run)
     for event, message in run.ledger.duplicates:
         kind = ViolationKind.MESSAGE_DUPLICATED
@@ -33,8 +30,7 @@ def check_messages(run: Run, log: ViolationLog) -> None:
     for message in run.ledger.messages:
         _check_holders(message, log)
         _check_gap_notices(run, message, log)
-    for _, messages in groupby(run.ledger.messages, attrgetter("sender")):
-        _check_skipped_messages(run, list(messages), exemptions, log)
+    check_inboxes(run, exemptions, log)
 
 
 def _report_at_sender(
@@ -103,6 +99,24 @@ def _check_resets(run: Run, log: ViolationLog) -> None:
         log.add(event.time_us, ViolationKind.FALSE_HISTORY_RESET, event.node, event.owner, detail)
 
 
+def _check_notice_ranges(run: Run, log: ViolationLog) -> None:
+    def report_notice(notice: Event, cause: str) -> None:
+        detail = (
+            f"names session_id={notice.session_id} numbers {notice.number} to "
+            f"{notice.last_number}, but {cause}"
+        )
+        log.add(notice.time_us, ViolationKind.FALSE_GAP_NOTICE, notice.node, notice.owner, detail)
+
+    for notice, message in run.ledger.notices_of_delivered:
+        report_notice(notice, f"the inbox has {message.describe()}")
+    for notice in run.history.iterate_events(EventType.GAP_NOTICED):
+        if notice.number > notice.last_number or not any(
+            each.number >= notice.last_number and each.sent_us <= notice.time_us
+            for each in reversed(run.ledger.by_session.get((notice.owner, notice.session_id), ()))
+        ):
+            report_notice(notice, "that session has not sent them")
+
+
 def _check_late_delivery(
     run: Run, delivery: LateDelivery, exemptions: InboxExemptions, log: ViolationLog
 ) -> None:
@@ -127,9 +141,9 @@ def _check_late_delivery(
 
 def _check_holders(message: Message, log: ViolationLog) -> None:
     sender, acknowledged_us = message.sender, message.acknowledged_us
-    if sender in message.holdings and sender not in message.lost_disks:
+    if sender in message.holdings:
         evicted_us = message.holdings[sender][0][1]
-        if evicted_us < acknowledged_us:
+        if evicted_us < acknowledged_us and (sender, evicted_us) in message.evictions:
             kind = ViolationKind.UNACKNOWLEDGED_MESSAGE_EVICTED
             _report_at_sender(log, evicted_us, kind, message)
     if acknowledged_us == NEVER_US:
@@ -141,7 +155,7 @@ def _check_holders(message: Message, log: ViolationLog) -> None:
         for node in message.holdings
     ):
         _report_at_sender(log, acknowledged_us, ViolationKind.ACK_WITHOUT_SECOND_HOLDER, message)
-    elif not message.lost_disks:
+    elif message.evictions:  # Otherwise only wipes and restores have removed copies.
         last_held_us = max(spans[-1][1] for spans in message.holdings.values())
         if last_held_us < message.ring_exit_us:
             _report_at_sender(log, last_held_us, ViolationKind.ACKNOWLEDGED_WRITE_LOST, message)
@@ -164,6 +178,9 @@ def _find_available_holder(run: Run, message: Message, reader: int, noticed_us: 
     connected: list[int] = np.flatnonzero(
         (labels == labels[reader]) & (labels != INACTIVE)
     ).tolist()
+    identities = run.identities.find_holders(message)
+    if identities is not None and (identities.find_ends(connected, noticed_us) < 0).all():
+        return None
     holders = (node for node in connected if message.is_held(node, noticed_us))
     return next(
         (
@@ -179,11 +196,16 @@ def _is_return_unheard(run: Run, message: Message, holder: int, reader: int, tim
     """Return whether `holder` has just returned with `message`, and the reader cannot know that.
 
     No chain of receptions then leads from it to the reader, whose inputs are those of a run in
-    which the holder never returns.
+    which the holder never returns. A break of the path renews nothing: all their connections count
+    since the reader has held a later message, and so has had a reason to ask.
     """
     connected = run.connectivity.compute_pair_intervals(reader).connected
     returned_us = int(connected.find_starts(holder, time_us))
     if returned_us <= max(message.get_first_held_us(holder), time_us - SETTLED_CONNECTION_US):
+        return False
+    since_us = max(message.get_first_held_us(holder), _find_overtaken_us(run, message, reader))
+    window = np.array([[holder], [since_us], [time_us]])
+    if run.outages.measure_overlaps_us(connected, *window)[0][0] >= SETTLED_CONNECTION_US:
         return False
     frames, receptions = run.history.frames, run.history.receptions
     rows = frames["frame_id"].searchsorted(receptions["frame_id"])
@@ -197,64 +219,13 @@ def _is_return_unheard(run: Run, message: Message, holder: int, reader: int, tim
     return reader not in informed_nodes
 
 
-def _check_skipped_messages(
-    run: Run, messages: list[Message], exemptions: InboxExemptions, log: ViolationLog
-) -> None:
-    """`messages` are those of one sender, in send order."""
-    later_by_reader: dict[int, list[Message]] = {}
-    for message in reversed(messages):
-        sender = message.sender
-        is_destroyed = _is_destroyed(run, message)
-        for reader in sorted({*message.readers.tolist(), *message.cancelled_us}):
-            if reader in message.delivered_us or reader in message.gap_noticed_us:
-                later_by_reader.setdefault(reader, []).append(message)
-                continue
-            later_messages = later_by_reader.get(reader)
-            if not later_messages or is_destroyed:
-                continue
-            skipped_us = later_messages[-1].get_resolved_us(reader)
-            passed_us = min(each.get_resolved_us(reader) for each in later_messages)
-            if run.ledger.was_off_channel(message, reader, passed_us):
-                continue
-            overtaken_us = min(each.delivered_us.get(reader, NEVER_US) for each in later_messages)
-            resets = run.ledger.resets.get((reader, sender), ())
-            if exemptions.is_announced(
-                message, (each for each in resets if each.event.time_us <= overtaken_us)
-            ) or (
-                exemptions.is_undetectable(message, later_messages, reader, overtaken_us)
-                and not message.is_held(reader, run.history.end_us)
-                and not _is_finally_connected_to_holder(run, message, reader)
-            ):
-                continue
-            detail = (
-                f"{message.describe()} never arrives; {later_messages[-1].describe()} "
-                f"does at {format_time(skipped_us)}"
-            )
-            log.add(skipped_us, ViolationKind.LOSS_WITHOUT_GAP_NOTICE, reader, sender, detail)
-
-
-def _is_destroyed(run: Run, message: Message) -> bool:
-    """Return whether the message was refused, or lost at its sender before an acknowledgement."""
-    if message.acknowledged_us < NEVER_US:
-        return False
-    if message.is_refused or message.sender in message.lost_disks:
-        return True
-    if message.sender in message.holdings:
-        return False
-    stopped_us = run.lifecycle.active.find_ends(message.sender, message.sent_us)
-    if stopped_us <= message.sent_us + MAX_SEND_DURATION_US:
-        return True
-    # A message that waits for its recipient's key has no body, so no record names it.
-    return not message.holdings and not run.disks.is_inherited(
-        message.sender, message.sent_us, run.history.end_us
+def _find_overtaken_us(run: Run, message: Message, reader: int) -> int:
+    """Return when `reader` first held a later message for it that descends from `message`."""
+    return min(
+        (
+            later.get_first_held_us(reader)
+            for later in run.ledger.by_sender[message.sender][message.order + 1 :]
+            if later.knows_message(message) and later.is_addressed_to(reader)
+        ),
+        default=NEVER_US,
     )
-
-
-def _is_finally_connected_to_holder(run: Run, message: Message, reader: int) -> bool:
-    """Return whether the reader ends the run with 120 s of connection to a holder."""
-    end_us = run.history.end_us
-    start_us = run.outages.subtract_usable_time(end_us, SETTLED_CONNECTION_US)
-    connections = run.connectivity.compute_holder_connections(
-        message.list_holdings(), np.array([reader]), start_us, end_us
-    )
-    return bool(connections.find_ends(reader, start_us) == end_us)

@@ -126,9 +126,10 @@ class _Disk:
 
     records: dict[str, int] = field(default_factory=dict)
     acknowledged: dict[int, int] = field(default_factory=dict)  # The newest, by cell.
+    stored: dict[int, int] = field(default_factory=dict)  # The last, by cell.
 
     def copy(self) -> "_Disk":
-        return _Disk(dict(self.records), dict(self.acknowledged))
+        return _Disk(dict(self.records), dict(self.acknowledged), dict(self.stored))
 
 
 def _check_disks(run: Run, first_held_us: Integers, log: ViolationLog) -> None:
@@ -180,15 +181,7 @@ class _DiskChecker:
                 case EventType.CELL_SYNCED | EventType.CELL_EVICTED:
                     disk.records.pop(event.key, None)
                 case EventType.CELL_STORED if rank != NULL:
-                    acknowledged_rank = disk.acknowledged.get(self._cells[rank], rank)
-                    if self._write_ranks[rank] < self._write_ranks[acknowledged_rank]:
-                        kind = _LOST
-                        if is_earlier_write_winner(
-                            self._run, rank, acknowledged_rank, event.time_us
-                        ):
-                            kind = ViolationKind.UNORDERED_AFTER_DISK_LOSS
-                        cause = f"is replaced by the older {self._versions.describe_rank(rank)}"
-                        self._report_loss(disk, event.time_us, kind, acknowledged_rank, cause)
+                    self._check_store(disk, rank, event.time_us)
                 case EventType.CELL_ACKNOWLEDGED:
                     self._check_acknowledgement(event, rank, synced_ids)
                     if event.version_id in synced_ids:
@@ -202,6 +195,25 @@ class _DiskChecker:
                     disk = _Disk() if event.type is EventType.WIPE else snapshot.copy()
                     synced_ids = {self._version_ids[each] for each in disk.records.values()}
         self._check_durability(disk, self._run.history.end_us)
+
+    def _check_store(self, disk: _Disk, rank: int, time_us: int) -> None:
+        """The owner must not replace a write by an earlier one, whether or not it has left."""
+        cell = self._cells[rank]
+        previous_rank, disk.stored[cell] = disk.stored.get(cell, rank), rank
+        acknowledged_rank = disk.acknowledged.get(cell, rank)
+        is_acknowledged = self._write_ranks[rank] < self._write_ranks[acknowledged_rank]
+        displaced_rank = acknowledged_rank if is_acknowledged else previous_rank
+        if self._write_ranks[rank] >= self._write_ranks[displaced_rank]:
+            return
+        kind = _LOST if is_acknowledged else ViolationKind.LATER_WRITE_DISPLACED
+        if is_earlier_write_winner(self._run, rank, displaced_rank, time_us):
+            kind = ViolationKind.UNORDERED_AFTER_DISK_LOSS
+        cause = f"is replaced by the older {self._versions.describe_rank(rank)}"
+        if is_acknowledged:
+            self._report_loss(disk, time_us, kind, displaced_rank, cause)
+        else:
+            detail = f"the stored {self._versions.describe_rank(displaced_rank)} {cause}"
+            self._log.add(time_us, kind, cell // KIND_COUNT, cell // KIND_COUNT, detail)
 
     def _check_acknowledgement(self, event: Event, rank: int, synced_ids: set[int]) -> None:
         if event.version_id not in synced_ids:

@@ -64,6 +64,8 @@ class Event(NamedTuple):
     is_late: bool
     is_restored: bool
     wall_clock_s: float
+    is_urgent: bool
+    needs_confirmation: bool
 
 
 class Action(NamedTuple):
@@ -130,6 +132,8 @@ class History:
                 f"{self.manifest.end_us / 1e6:g} s, so its history has no valid metrics"
             )
         self._schemas = SCHEMAS_BY_FORMAT_VERSION[self.manifest.format_version]
+        # Delivered flags, and what a client reads: at a boot, of a new walk-in, and in samples.
+        self.has_client_reads = self.manifest.format_version >= 3
         self.scenario = load_written_scenario(output_directory / SCENARIO_DIRECTORY_NAME)
         self.node_count = len(self.scenario.nodes)
         self.end_us = self.manifest.end_us

@@ -196,6 +196,10 @@ class NodeRecorder:
         if needs_confirmation:
             self._record_event(EventType.CONFIRMATION_REQUESTED, time_us)
 
+    def record_ignored_flags(self, time_us: int) -> None:
+        """Call after `record_flags`, if the protocol has no flagged messages."""
+        self._record_event(EventType.FLAGS_IGNORED, time_us)
+
     def record_skipped_send(self, time_us: int, recipient: str, text: str) -> None:
         """Record a scenario's message for a sender that is down or paused."""
         self._record_event(EventType.MESSAGE_SKIPPED, time_us, recipient, text)
@@ -240,10 +244,12 @@ class NodeRecorder:
         text: str,
         age_us: int | None = None,
         is_late: bool = False,
+        is_urgent: bool = False,
+        needs_confirmation: bool = False,
+        position: int | None = None,
     ) -> None:
-        self._record_event(
-            EventType.MESSAGE_DELIVERED, time_us, *message, recipient, text, age_us, is_late
-        )
+        fields = (recipient, text, age_us, is_late, is_urgent, needs_confirmation, position)
+        self._record_event(EventType.MESSAGE_DELIVERED, time_us, *message, *fields)
 
     def record_history_reset(self, time_us: int, sender: int, session_id: int) -> None:
         self._record_event(EventType.HISTORY_RESET, time_us, sender, session_id)
@@ -254,6 +260,16 @@ class NodeRecorder:
         self._record_event(
             EventType.GAP_NOTICED, time_us, sender, session_id, first_number, last_number
         )
+
+    def record_identity(self, time_us: int, owner: int) -> None:
+        """Record that the node lists `owner`, which is not on the provisioned roster."""
+        self._record_event(EventType.OWNER_IDENTIFIED, time_us, owner)
+
+    def record_cell_read(
+        self, time_us: int, copy: Copy, age_us: int | None, is_last_known: bool = False
+    ) -> None:
+        event_type = EventType.LAST_KNOWN_READ if is_last_known else EventType.CELL_READ
+        self._record_event(event_type, time_us, copy, age_us)
 
     def record_owner_gone(self, time_us: int, owner: int, is_restored: bool = False) -> None:
         self._record_event(EventType.OWNER_GONE, time_us, owner, is_restored)

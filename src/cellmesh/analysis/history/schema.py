@@ -3,7 +3,7 @@
 import struct
 from enum import StrEnum
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 
 HISTORY_DIRECTORY_NAME = "history"
 SCENARIO_DIRECTORY_NAME = "scenario"
@@ -30,6 +30,9 @@ PLACE_KINDS = range(16, 32)
 CELL_KIND_NAMES = dict(enumerate(BASIC_KIND_NAMES)) | {
     kind: f"place_{index}" for index, kind in enumerate(PLACE_KINDS)
 }
+
+# An emergency's value starts with one of these while its call is active.
+ACTIVE_EMERGENCY_PREFIXES = ("!", "+")
 
 # The `key` of a roster event: a revocation, an entry with its channels, or another change.
 REVOCATION_KEY, CHANNELS_KEY, ENTRY_KEY = "revocation", "channels", "entry"
@@ -85,6 +88,10 @@ class EventType(StrEnum):
     ROSTER_SIGNED = "roster_signed"
     ROSTER_REFUSED = "roster_refused"
     ROSTER_CHANGED = "roster_changed"
+    FLAGS_IGNORED = "flags_ignored"  # The protocol sent its last message without the flags.
+    OWNER_IDENTIFIED = "owner_identified"
+    CELL_READ = "cell_read"
+    LAST_KNOWN_READ = "last_known_read"
 
 
 # The columns of events.parquet that each event type fills, in the order of the recorded tuple.
@@ -107,7 +114,11 @@ EVENT_COLUMNS: dict[str, tuple[str, ...]] = {
     EventType.MESSAGE_EVICTED: ("key", *_MESSAGE_COLUMNS),
     EventType.MESSAGE_ACKNOWLEDGED: _MESSAGE_COLUMNS,
     EventType.RECEIPT_RECEIVED: _MESSAGE_COLUMNS,
-    EventType.MESSAGE_DELIVERED: (*_MESSAGE_COLUMNS, "recipient", "text", "age_us", "is_late"),
+    EventType.MESSAGE_DELIVERED: (
+        *_MESSAGE_COLUMNS,
+        *("recipient", "text", "age_us", "is_late", "is_urgent", "needs_confirmation"),
+        "value",  # The position.
+    ),
     EventType.GAP_NOTICED: (*_MESSAGE_COLUMNS, "last_number"),
     EventType.OWNER_GONE: ("owner", "is_restored"),
     EventType.HISTORY_RESET: ("owner", "session_id"),
@@ -118,4 +129,7 @@ EVENT_COLUMNS: dict[str, tuple[str, ...]] = {
     EventType.ROSTER_SIGNED: ("owner", "key", "text"),  # The text lists the channels.
     EventType.ROSTER_REFUSED: ("owner", "text"),  # The cause.
     EventType.ROSTER_CHANGED: ("owner", "key", "text", "value"),  # The stamp.
+    EventType.OWNER_IDENTIFIED: ("owner",),
+    EventType.CELL_READ: ("version_id", "age_us"),
+    EventType.LAST_KNOWN_READ: ("version_id", "age_us"),
 }

@@ -57,6 +57,8 @@ TABLE_SCHEMAS: dict[str, pa.Schema] = {
             "is_late": pa.bool_(),
             "is_restored": pa.bool_(),
             "wall_clock_s": pa.float64(),
+            "is_urgent": pa.bool_(),
+            "needs_confirmation": pa.bool_(),
         }
     ),
     "copies": pa.schema(
@@ -105,16 +107,24 @@ TABLE_SCHEMAS: dict[str, pa.Schema] = {
     "frame_rows": pa.schema({"frame_id": pa.int64(), "owner": pa.int16()}),
 }
 
+
+def _truncate_event_schema(first_omitted_column: str) -> pa.Schema:
+    schema = TABLE_SCHEMAS["events"]
+    return pa.schema(list(schema)[: schema.get_field_index(first_omitted_column)])
+
+
 _FORMAT_1_SCHEMAS = {
     **{
         name: TABLE_SCHEMAS[name]
         for name in ("versions", "copies", "frames", "receptions", "actions")
     },
-    "events": pa.schema(
-        list(TABLE_SCHEMAS["events"])[: TABLE_SCHEMAS["events"].get_field_index("age_us")]
-    ),
+    "events": _truncate_event_schema("age_us"),
 }
-SCHEMAS_BY_FORMAT_VERSION = {1: _FORMAT_1_SCHEMAS, 2: TABLE_SCHEMAS}
+SCHEMAS_BY_FORMAT_VERSION = {
+    1: _FORMAT_1_SCHEMAS,
+    2: TABLE_SCHEMAS | {"events": _truncate_event_schema("is_urgent")},
+    3: TABLE_SCHEMAS,
+}
 
 
 def get_copy_table_name(file_index: int) -> str:

@@ -70,12 +70,14 @@ Keys of summary.json:
   frame that arrives during the sync of a report, and withdraws it, counts as accepted after it.
 - `late_gone_count`: Owners shown by a running, unpaused reader 15.5 minutes after any node last
   received a frame from them; after 15.5 unbroken minutes in another partition; or 120 s after a
-  shutdown, if the pair was settled and the reader stayed connected to a holder of the notice: a
-  node that reported the owner gone in those 120 s, after some node had accepted a frame that the
-  owner sent since. A resumed reader has 50 ms to finish its disk syncs. It also counts a report
-  that is missing or withdrawn at those times, for an owner that is on the roster or that the
-  reader has shown since its boot. For that, the reader must have run for 15.5 minutes, or since
-  before the shutdown.
+  shutdown, if the pair was settled and the reader stayed connected to a holder of the notice.
+  That is a node that accepted every frame from the shutdown request to the stop; or one that
+  reported the owner gone in those 120 s, after some node had accepted such a frame. A resumed
+  reader has 50 ms to finish its disk syncs. It also counts a report that is missing or withdrawn
+  at those times, for an owner that is on the roster or that the reader has shown since its boot.
+  For that, the reader must have run for 15.5 minutes, or since before the shutdown.
+- `undelivered_message_count`: Pairs of a message and a reader whose last disk has neither it nor
+  its gap notice, although the reader was connected to a holder for the last 120 s of the run.
 - `stuck_copy_count`: Reader and owner pairs in which one copy did not change through 15 connected
   minutes, while another reader held a newer version, stored since the owner last lost a disk. For
   a missing copy, as of an owner that stays gone, it is enough that the owner stored one. A stuck

@@ -42,6 +42,9 @@ class DiskLineage:
         losses_us: Integers = self._loss_keys[indexes] & NEVER_US
         return losses_us
 
+    def find_next_loss_us(self, node: int, time_us: int) -> int:
+        return next((each for each in self.loss_times_us[node] if each >= time_us), NEVER_US)
+
     def has_lost_disk(self, node: int, start_us: int, end_us: int) -> bool:
         return any(start_us <= time_us <= end_us for time_us in self.loss_times_us[node])
 

@@ -9,6 +9,7 @@ from cellmesh.analysis.intervals import NEVER_US, IntervalSet
 SYNC_DURATION_US = 10_000
 # Unpaused time from an input to the report of its effects: five queued disk syncs.
 MAX_REPORT_DELAY_US = 5 * SYNC_DURATION_US
+MIN_CLOCK_RATE = 1 - 20e-6  # Holders measure an age with their monotonic clocks, which drift.
 _END_TYPES = (EventType.CRASH, EventType.SHUTDOWN, EventType.STOP)
 
 
@@ -42,6 +43,7 @@ class Lifecycle:
     def __init__(self, history: History) -> None:
         running, active, listening = (_IntervalBuilder(history.end_us) for _ in range(3))
         self.shutdowns: list[tuple[int, int, int]] = []  # (node, request time, next boot time)
+        self.stops_us: dict[tuple[int, int], int] = {}  # By (node, request time), if it completed.
         running_node = -1
         for event in history.iterate_events(
             EventType.BOOT, EventType.PAUSE, EventType.RESUME, *_END_TYPES
@@ -63,6 +65,8 @@ class Lifecycle:
                 active.close_interval(node, time_us)
                 if event.type is EventType.SHUTDOWN:
                     self.shutdowns.append((node, time_us, NEVER_US))
+                elif event.type is EventType.STOP and self.shutdowns:
+                    self.stops_us[self.shutdowns[-1][:2]] = time_us
             elif event.type is EventType.PAUSE:
                 active.close_interval(node, time_us)
             elif running_node == node:

@@ -2,7 +2,7 @@
 
 import copy
 from bisect import bisect_left, bisect_right
-from collections import Counter, defaultdict
+from collections import defaultdict
 from dataclasses import dataclass, field, fields
 from itertools import groupby, zip_longest
 from operator import attrgetter
@@ -35,10 +35,12 @@ class Message:
     acknowledged_us: int = NEVER_US
     holdings: dict[int, list[list[int]]] = field(default_factory=dict)  # [start_us, end_us]
     lost_disks: set[int] = field(default_factory=set)  # Nodes that lost it to a wipe or restore.
+    evictions: list[tuple[int, int]] = field(default_factory=list)  # (node, time_us)
     delivered_us: dict[int, int] = field(default_factory=dict)  # The first, by reader.
     gap_noticed_us: dict[int, int] = field(default_factory=dict)
     is_urgent: bool = False
     needs_confirmation: bool = False
+    are_flags_ignored: bool = False
     confirmed_us: dict[int, int] = field(default_factory=dict)  # When the sender first knew.
     # By reader: when the sender's revocation, or a change of channels, ended an open delivery.
     cancelled_us: dict[int, int] = field(default_factory=dict)
@@ -46,6 +48,14 @@ class Message:
     @property
     def is_refused(self) -> bool:
         return self.session_id == NULL
+
+    @property
+    def is_direct(self) -> bool:
+        return not self.recipient.startswith("#")
+
+    @property
+    def has_left_sender(self) -> bool:
+        return len(self.holdings) > (self.sender in self.holdings)
 
     def knows_message(self, other: "Message") -> bool:
         """Return whether the sender's disk knew of its `other` message at this send."""
@@ -94,16 +104,23 @@ class LateDelivery(NamedTuple):
     resets: list[ResetNotice]  # For its sender, in that inbox.
 
 
-@dataclass(slots=True)
-class _Disk:
+@dataclass(eq=False, slots=True)
+class Disk:
+    """One node's messages and inbox, from a wipe or restore to the next, as they are at its end."""
+
     records: dict[str, Message] = field(default_factory=dict)
     inbox: dict[Message, int] = field(default_factory=dict)  # With the delivery time.
     newest_orders: dict[int, int] = field(default_factory=dict)  # In the inbox, by sender.
     noticed_us: dict[Message, int] = field(default_factory=dict)
     resets: list[ResetNotice] = field(default_factory=list)
+    start_us: int = 0
+    end_us: int = NEVER_US
 
-    def copy(self) -> "_Disk":
-        return _Disk(*(copy.copy(getattr(self, each.name)) for each in fields(self)))
+    def get_resolved_us(self, message: Message) -> int:
+        return min(self.inbox.get(message, NEVER_US), self.noticed_us.get(message, NEVER_US))
+
+    def copy(self) -> "Disk":
+        return Disk(*(copy.copy(getattr(self, each.name)) for each in fields(self)))
 
 
 class MessageLedger:
@@ -116,9 +133,10 @@ class MessageLedger:
         self.reused_keys: list[Message] = []
         self.duplicates: list[tuple[Event, Message]] = []
         self.late_deliveries: list[LateDelivery] = []
-        # By (reader, sender), in order.
-        self.resets: defaultdict[tuple[int, int], list[ResetNotice]] = defaultdict(list)
+        self.disks: list[list[Disk]] = [[Disk()] for _ in range(history.node_count)]  # By node.
+        self.notices_of_delivered: list[tuple[Event, Message]] = []
         self.by_session: defaultdict[tuple[int, int], list[Message]] = defaultdict(list)
+        self.by_sender: defaultdict[int, list[Message]] = defaultdict(list)  # In send order.
         self._read_sends(history)
         self._read_known_predecessors(history)
         disk_events = history.iterate_events(
@@ -135,6 +153,8 @@ class MessageLedger:
             replay = _DiskReplay(self, node)
             for event in events:
                 replay.apply_event(event)
+        for disks in self.disks:
+            disks[-1].end_us = history.end_us
         for event in history.iterate_events(
             EventType.MESSAGE_ACKNOWLEDGED, EventType.RECEIPT_RECEIVED
         ):
@@ -143,7 +163,7 @@ class MessageLedger:
         self._read_confirmations(history)
         for message in self.messages if roster.requests else ():
             self._cancel_deliveries(message)
-        for sender, messages in groupby(self.messages, attrgetter("sender")):
+        for sender, messages in self.by_sender.items():
             accepted = [message for message in messages if not message.is_refused]
             # A message that waits for its recipient's key has no body to store, but fills the ring.
             # The next send proves that, if it continues the numbers.
@@ -163,15 +183,19 @@ class MessageLedger:
     def find_message(self, event: Event) -> Message | None:
         return self.by_key.get((event.owner, event.session_id, event.number))
 
+    def list_numbered_messages(self, notice: Event) -> list[Message]:
+        """Return the messages of a gap notice's own session that are in its range."""
+        messages = self.by_session.get((notice.owner, notice.session_id), [])
+        get_number = attrgetter("number")
+        first_index = bisect_left(messages, notice.number, key=get_number)
+        return messages[first_index : bisect_right(messages, notice.last_number, key=get_number)]
+
     def list_noticed_messages(self, notice: Event) -> list[Message]:
         """Return the messages in a gap notice's range that are addressed to its reader."""
         session_messages = self.by_session.get((notice.owner, notice.session_id), [])
-        get_number = attrgetter("number")
-        first_index = bisect_left(session_messages, notice.number, key=get_number)
-        end_index = bisect_right(session_messages, notice.last_number, key=get_number)
-        messages = session_messages[first_index:end_index]
+        messages = self.list_numbered_messages(notice)
         if notice.number == 0 and session_messages:
-            first, last = session_messages[0], session_messages[max(0, end_index - 1)]
+            first, last = session_messages[0], (messages or session_messages[:1])[-1]
             messages += self._list_predecessors(first, last, notice.last_number)
         return [
             message
@@ -263,13 +287,16 @@ class MessageLedger:
         for index, node in enumerate(history.scenario.nodes):
             for recipient in {node.name, *node.channels}:
                 members[recipient].append(index)
-        send_counts: Counter[int] = Counter()
         for event in history.iterate_events(
             EventType.MESSAGE_SENT,
             EventType.MESSAGE_REFUSED,
             EventType.URGENCY_REQUESTED,
             EventType.CONFIRMATION_REQUESTED,
+            EventType.FLAGS_IGNORED,
         ):
+            if event.type is EventType.FLAGS_IGNORED:
+                self.messages[-1].are_flags_ignored = True
+                continue
             if event.type is EventType.URGENCY_REQUESTED:
                 self.messages[-1].is_urgent = True
                 continue
@@ -285,10 +312,10 @@ class MessageLedger:
                 event.recipient,
                 event.text,
                 readers[readers != event.node],
-                send_counts[event.node],
+                len(self.by_sender[event.node]),
             )
-            send_counts[event.node] += 1
             self.messages.append(message)
+            self.by_sender[event.node].append(message)
             if not message.is_refused:
                 key = (event.node, event.session_id, event.number)
                 if self.by_key.setdefault(key, message) is not message:
@@ -304,8 +331,8 @@ class _DiskReplay:
     def __init__(self, ledger: MessageLedger, node: int) -> None:
         self._ledger = ledger
         self._node = node
-        self._disk = _Disk()
-        self._snapshot = _Disk()
+        self._disk = ledger.disks[node][0]
+        self._snapshot = Disk()
         self._reference_counts: dict[Message, int] = {}
 
     def apply_event(self, event: Event) -> None:
@@ -320,6 +347,7 @@ class _DiskReplay:
             case EventType.MESSAGE_DELIVERED if message:
                 self._deliver_message(message, event)
             case EventType.GAP_NOTICED:
+                self._find_delivered_in_range(event)
                 for missed in self._ledger.list_noticed_messages(event):
                     if missed not in self._disk.inbox:
                         missed.gap_noticed_us.setdefault(self._node, event.time_us)
@@ -327,13 +355,20 @@ class _DiskReplay:
             case EventType.HISTORY_RESET:
                 reset = ResetNotice(event, self._disk.newest_orders.get(event.owner, -1))
                 self._disk.resets.append(reset)
-                self._ledger.resets[self._node, event.owner].append(reset)
             case EventType.SNAPSHOT:
                 self._snapshot = self._disk.copy()
             case EventType.WIPE:
-                self._replace_disk(_Disk(), event.time_us)
+                self._replace_disk(Disk(), event.time_us)
             case EventType.RESTORE:
                 self._replace_disk(self._snapshot.copy(), event.time_us)
+
+    def _find_delivered_in_range(self, notice: Event) -> None:
+        """A range from number 0 stands for what the inbox lacks, so only its end must be absent."""
+        for message in self._ledger.list_numbered_messages(notice):
+            is_claimed = notice.number > 0 or message.number == notice.last_number
+            if is_claimed and message in self._disk.inbox:
+                self._ledger.notices_of_delivered.append((notice, message))
+                return
 
     def _deliver_message(self, message: Message, event: Event) -> None:
         disk = self._disk
@@ -368,6 +403,8 @@ class _DiskReplay:
         spans = message.holdings.setdefault(self._node, [])
         if spans and spans[-1][1] >= time_us:
             spans[-1][1] = NEVER_US
+            if message.evictions[-1:] == [(self._node, time_us)]:  # It moved to another record.
+                message.evictions.pop()
         else:
             spans.append([time_us, NEVER_US])
 
@@ -375,11 +412,14 @@ class _DiskReplay:
         self._reference_counts[message] -= 1
         if not self._reference_counts[message]:
             del self._reference_counts[message]
+            message.evictions.append((self._node, time_us))
             message.holdings[self._node][-1][1] = time_us
 
-    def _replace_disk(self, disk: _Disk, time_us: int) -> None:
+    def _replace_disk(self, disk: Disk, time_us: int) -> None:
         previous_messages, self._reference_counts = self._reference_counts, {}
+        self._disk.end_us = disk.start_us = time_us
         self._disk = disk
+        self._ledger.disks[self._node].append(disk)
         for message in (*disk.records.values(), *disk.inbox):
             self._hold_message(message, time_us)
         for message in previous_messages.keys() - self._reference_counts.keys():

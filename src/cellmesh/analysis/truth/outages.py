@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from cellmesh.analysis.history.reading import History
-from cellmesh.analysis.intervals import Integers
+from cellmesh.analysis.intervals import Integers, IntervalSet, expand_ranges
 
 
 class Outages:
@@ -34,6 +34,21 @@ class Outages:
         for bounds_us in self.intervals_us:
             usable_us -= np.clip(ends_us, *bounds_us) - np.clip(starts_us, *bounds_us)
         return usable_us
+
+    def measure_overlaps_us(
+        self, intervals: IntervalSet, keys: Integers, starts_us: Integers, ends_us: Integers
+    ) -> tuple[Integers, Integers]:
+        """Return the usable time of each key's intervals within each window: (total, longest)."""
+        first_rows = intervals.keys.searchsorted(keys)
+        counts = intervals.keys.searchsorted(keys, "right") - first_rows
+        rows, windows = expand_ranges(first_rows, counts), np.arange(len(keys)).repeat(counts)
+        first_us = np.maximum(intervals.starts_us[rows], starts_us[windows])
+        last_us = np.minimum(intervals.ends_us[rows], ends_us[windows]).clip(first_us)
+        usable_us = self.measure_usable_us(first_us, last_us)
+        totals_us, longest_us = np.zeros((2, len(keys)), np.int64)
+        np.add.at(totals_us, windows, usable_us)
+        np.maximum.at(longest_us, windows, usable_us)
+        return totals_us, longest_us
 
     def add_usable_time(self, time_us: int, duration_us: int) -> int:
         """Return the first time that is `duration_us` of usable time after `time_us`."""

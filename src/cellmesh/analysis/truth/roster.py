@@ -3,9 +3,11 @@
 from collections import defaultdict
 from typing import NamedTuple
 
+import numpy as np
+
 from cellmesh.analysis.history.reading import Event, History
 from cellmesh.analysis.history.schema import REVOCATION_KEY, EventType
-from cellmesh.analysis.intervals import NEVER_US
+from cellmesh.analysis.intervals import NEVER_US, Integers
 
 
 class ChannelPeriod(NamedTuple):
@@ -17,6 +19,7 @@ class RosterHistory:
     """A change of channels takes effect at its radio when that radio has it."""
 
     def __init__(self, history: History) -> None:
+        self._node_count = history.node_count
         self.requests = list(history.iterate_events(EventType.ROSTER_SIGNED))
         self.revoked_us: dict[int, int] = {}  # By node: when a revocation was first signed.
         for request in sorted(self.requests, key=lambda each: each.time_us):
@@ -39,6 +42,10 @@ class RosterHistory:
             self.changes[node] = [(each, min(end, time_us)) for each, end in self.changes[node]]
             if node in self._periods:
                 self._periods[node].append(provisioned._replace(start_us=time_us))
+
+    def list_revocation_times_us(self) -> Integers:
+        """Return `revoked_us` for every node, with `NEVER_US` for one that is not revoked."""
+        return np.array([self.revoked_us.get(node, NEVER_US) for node in range(self._node_count)])
 
     def list_reassigned_nodes(self) -> list[int]:
         return sorted(self._periods)

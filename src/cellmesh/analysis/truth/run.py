@@ -6,6 +6,7 @@ from cellmesh.analysis.history.reading import History
 from cellmesh.analysis.parallel import start_call
 from cellmesh.analysis.truth.connectivity import Connectivity
 from cellmesh.analysis.truth.disks import DiskLineage
+from cellmesh.analysis.truth.identities import Identities
 from cellmesh.analysis.truth.lifecycle import Lifecycle
 from cellmesh.analysis.truth.messages import MessageLedger
 from cellmesh.analysis.truth.outages import Outages
@@ -22,6 +23,7 @@ class Run:
         self.propagation = Propagation(history.scenario)
         self.lifecycle = Lifecycle(history)
         self.disks = DiskLineage(history)
+        self.identities = Identities(history, self.disks)
         self.sessions = index_sessions(history)
         self.roster = RosterHistory(history)
         arguments = (history, self.lifecycle, self.propagation, self.roster.revoked_us)

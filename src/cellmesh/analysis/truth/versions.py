@@ -4,7 +4,13 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from cellmesh.analysis.history.reading import EVENT_TYPES, NULL, History
-from cellmesh.analysis.history.schema import BASIC_KIND_NAMES, CELL_KIND_NAMES, EventType
+from cellmesh.analysis.history.schema import (
+    ACTIVE_EMERGENCY_PREFIXES,
+    BASIC_KIND_NAMES,
+    CELL_KIND_NAMES,
+    EMERGENCY,
+    EventType,
+)
 from cellmesh.analysis.intervals import NEVER_US, Floats, Integers
 
 KIND_COUNT = max(CELL_KIND_NAMES) + 1
@@ -148,6 +154,11 @@ class VersionIndex:
     def get_value(self, version_id: int) -> int | str:
         text: str | None = self._columns["text"][version_id]
         return int(self._columns["value"][version_id]) if text is None else text
+
+    def is_active_emergency(self, rank: int) -> bool:
+        return bool(self.cells[rank] % KIND_COUNT == EMERGENCY) and str(
+            self.get_value(self.version_ids[rank])
+        ).startswith(ACTIVE_EMERGENCY_PREFIXES)
 
     def describe_version(self, version_id: int) -> str:
         kind, epoch, session_id, sequence = (
