@@ -198,10 +198,11 @@ class Uplink:
             self.add_token()
 
     def note_shutdown(self, deadline_us: int, now_us: int) -> None:
-        """Use extra frames for the notice unless the own report slot precedes `deadline_us`."""
+        """Use extra frames for the notice unless a retry can follow the own report slot."""
         grid, offset_us = self._grid, self._clock.offset_us
         slot = self.find_report_slot(grid.find_next_slot(now_us + offset_us))
-        is_in_time = grid.get_start_us(slot) - offset_us < deadline_us
+        last_retry_us = grid.get_start_us(slot) - offset_us + 2 * SPREAD_ROUNDS * grid.round_us
+        is_in_time = last_retry_us < deadline_us
         self._retry_us = NEVER_US if is_in_time else now_us
 
     def start_report(self, slot: int, now_us: int) -> Row | None:
