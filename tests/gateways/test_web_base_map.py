@@ -73,10 +73,38 @@ def test_tile_file_returns_the_tile_of_a_position(tmp_path, name, write_file):
     assert source.tile_set.zooms == [12]
 
 
+def test_bounds_include_an_area_that_the_lowest_zoom_lacks(tmp_path):
+    tiles = {locate_pixel(41, -118, 9)[0]: b"tile", locate_pixel(*POSITION, 12)[0]: b"tile"}
+    bounds = open_tile_file(write_mbtiles(tmp_path / "a.mbtiles", tiles)).tile_set.bounds
+    assert bounds == pytest.approx((POSITION[1], POSITION[0], -118, 41), abs=0.8)
+    assert bounds.west < POSITION[1] and bounds.south < POSITION[0]
+
+
+def test_tiles_of_an_unusual_format_name_are_identified_by_their_content(tmp_path):
+    tiles = {(0, 0, 0): encode_tile(GREEN)}
+    paths = (
+        write_mbtiles(tmp_path / "a.mbtiles", tiles, format="png8"),
+        write_pmtiles(tmp_path / "a.pmtiles", tiles, TileType.UNKNOWN),
+    )
+    assert {open_tile_file(path).tile_set.content_type for path in paths} == {"image/png"}
+
+
+def test_overlay_omits_an_empty_point(tmp_path):
+    points = [{"type": "Point", "coordinates": each} for each in ([], [-121, 39, 700])]
+    (tmp_path / "a.json").write_text(
+        json.dumps({"type": "GeometryCollection", "geometries": points})
+    )
+    (feature,) = read_overlay(tmp_path / "a.json").features
+    assert feature.geometry.coordinates == [-121, 39]
+
+
 def test_unusable_tile_files_are_refused(tmp_path):
     tiles = {(0, 0, 0): b"tile"}
     truncated_path = write_pmtiles(tmp_path / "truncated.pmtiles", tiles)
     truncated_path.write_bytes(truncated_path.read_bytes()[:-1])
+    content = bytearray(write_pmtiles(plain_path := tmp_path / "plain.pmtiles", tiles).read_bytes())
+    content[97] = Compression.NONE.value  # The header's `internal_compression`.
+    plain_path.write_bytes(content)
     for name in ("text.mbtiles", "text.pmtiles"):
         (tmp_path / name).write_text("Not found\n" * 20)
     for path, expected_message in {
@@ -84,6 +112,7 @@ def test_unusable_tile_files_are_refused(tmp_path):
         write_pmtiles(tmp_path / "vector.pmtiles", tiles, TileType.MVT): "not vector tiles",
         write_mbtiles(tmp_path / "empty.mbtiles", {}): "has no tiles",
         truncated_path: "is incomplete",
+        plain_path: "internal_compression=NONE",
         tmp_path / "text.mbtiles": "not a database",
         tmp_path / "text.pmtiles": "not a file of PMTiles",
         tmp_path / "map.tif": "ends in .mbtiles or .pmtiles",

@@ -26,7 +26,15 @@ Line = list[Coordinates]
 
 
 class Point(Struct, tag=True):
-    coordinates: Coordinates
+    coordinates: list[float | None]  # An empty geometry has no elements.
+
+    def __post_init__(self) -> None:
+        if self.coordinates:
+            try:
+                point = msgspec.convert(self.coordinates, Coordinates)
+            except msgspec.ValidationError as error:
+                raise ValueError(f"coordinates={self.coordinates}: {error}") from error
+            self.coordinates = [point.longitude, point.latitude]
 
 
 class MultiPoint(Struct, tag=True):

@@ -1,6 +1,7 @@
 """Raster tiles in Web Mercator, from an MBTiles 1.3 or a PMTiles 3 file."""
 
 import contextlib
+import io
 import math
 import sqlite3
 import zlib
@@ -10,7 +11,8 @@ from typing import Any, NamedTuple, Protocol
 
 import lxml.html
 from msgspec import Struct
-from pmtiles.reader import Reader
+from PIL import Image
+from pmtiles.reader import Reader, all_tiles
 from pmtiles.tile import Compression, MagicNumberNotFound, SpecVersionUnsupported
 
 from cellmesh.errors import InputError
@@ -74,21 +76,25 @@ class MBTilesFile:
         with self._open_database() as database:
             metadata = dict(database.execute("SELECT name, value FROM metadata"))
             # The metadata need not state the zoom levels or the bounds.
-            query = "SELECT 1 FROM tiles WHERE zoom_level = ? LIMIT 1"
-            zooms = [z for z in range(MAX_ZOOM + 1) if database.execute(query, (z,)).fetchone()]
-            if not zooms:
+            levels = database.execute(
+                "SELECT zoom_level, min(tile_column), min(tile_row), max(tile_column), "
+                "max(tile_row) FROM tiles WHERE zoom_level BETWEEN 0 AND ? GROUP BY zoom_level",
+                (MAX_ZOOM,),
+            ).fetchall()
+            if not levels:
                 raise InputError(f"{path}: the file has no tiles")
-            left, bottom, right, top = database.execute(
-                "SELECT min(tile_column), min(tile_row), max(tile_column), max(tile_row) "
-                "FROM tiles WHERE zoom_level = ?",
-                zooms[:1],
-            ).fetchone()
-        row_count = 2 ** zooms[0]
-        south, west = locate_tile_point(zooms[0], left, row_count - bottom)
-        north, east = locate_tile_point(zooms[0], right + 1, row_count - top - 1)
+            (tile,) = database.execute("SELECT tile_data FROM tiles LIMIT 1").fetchone()
+        corners = [
+            locate_tile_point(zoom, column, 2**zoom - row)
+            for zoom, left, bottom, right, top in levels
+            for column, row in ((left, bottom), (right + 1, top + 1))
+        ]
+        latitudes, longitudes = zip(*corners, strict=True)
+        bounds = Bounds(min(longitudes), min(latitudes), max(longitudes), max(latitudes))
         tile_format = str(metadata.get("format", "png"))  # Optional in MBTiles 1.0.
-        bounds = Bounds(west, south, east, north)
-        self.tile_set = _create_tile_set(path, tile_format, zooms, bounds, metadata)
+        content_type = _find_content_type(path, tile_format, tile)
+        zooms = sorted(level[0] for level in levels)
+        self.tile_set = _create_tile_set(path, content_type, zooms, bounds, metadata)
 
     def read_tile(self, index: TileIndex) -> bytes | None:
         with self._open_database() as database:
@@ -113,12 +119,21 @@ class PMTilesFile:
     def __init__(self, path: Path) -> None:
         self._path = path
         with self._open_reader() as reader:
-            header, metadata = reader.header(), reader.metadata()
+            header = reader.header()
+            if (compression := header["internal_compression"]) is not Compression.GZIP:
+                raise InputError(  # The library reads no other directories.
+                    f"{path}: internal_compression={compression.name} is not supported, only GZIP"
+                )
+            metadata = reader.metadata()
             reader.get_bytes(header["tile_data_offset"] + header["tile_data_length"] - 1, 1)
+            _, tile = next(all_tiles(reader.get_bytes), (None, None))  # type: ignore[no-untyped-call]
+        if tile is None:
+            raise InputError(f"{path}: the file has no tiles")
         zooms = list(range(header["min_zoom"], header["max_zoom"] + 1))
         keys = ("min_lon_e7", "min_lat_e7", "max_lon_e7", "max_lat_e7")
         bounds = Bounds(*(header[key] / 1e7 for key in keys))
-        self.tile_set = _create_tile_set(path, header["tile_type"].name, zooms, bounds, metadata)
+        content_type = _find_content_type(path, header["tile_type"].name, tile)
+        self.tile_set = _create_tile_set(path, content_type, zooms, bounds, metadata)
         if (compression := header["tile_compression"]).value > Compression.NONE.value:
             raise InputError(f"{path}: tile_compression={compression.name} is not supported")
 
@@ -146,14 +161,22 @@ class PMTilesFile:
             raise InputError(f"{self._path}: cannot read it as PMTiles: {error}") from error
 
 
+def _find_content_type(path: Path, tile_format: str, tile: bytes) -> str:
+    """`tile` decides if `tile_format` is none of the usual names, such as "png8" or "UNKNOWN"."""
+    tile_formats = [tile_format.removeprefix("image/")]
+    with contextlib.suppress(OSError, TypeError), Image.open(io.BytesIO(tile)) as image:
+        tile_formats.append(image.format or "")
+    for each in tile_formats:
+        if content_type := IMAGE_CONTENT_TYPES.get(each.lower()):
+            return content_type
+    raise InputError(
+        f"{path}: the tiles have format={tile_format!r}; the page shows only raster tiles "
+        "(PNG, JPEG, WebP or AVIF), not vector tiles"
+    )
+
+
 def _create_tile_set(
-    path: Path, tile_format: str, zooms: list[int], bounds: Bounds, metadata: dict[str, Any]
+    path: Path, content_type: str, zooms: list[int], bounds: Bounds, metadata: dict[str, Any]
 ) -> TileSet:
-    content_type = IMAGE_CONTENT_TYPES.get(tile_format.lower().removeprefix("image/"))
-    if content_type is None:
-        raise InputError(
-            f"{path}: the tiles have format={tile_format!r}; the page shows only raster tiles "
-            "(PNG, JPEG, WebP or AVIF), not vector tiles"
-        )
     html = lxml.html.fromstring(f"<div>{metadata.get('attribution') or ''}</div>")
     return TileSet(path.stem, content_type, zooms, bounds, html.text_content())
