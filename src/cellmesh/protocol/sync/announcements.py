@@ -1,14 +1,18 @@
 """How a node that has missed a revocation gets the network key.
 
-Its refused frames, or its request, prompt an announcement: the revocations in force, in fragments,
-under a key that every radio has. That gives its receiver no clock, evidence or other record.
-A revoked radio can prompt announcements at will, so both ways to answer have a bounded rate.
+Its refused frames, or its request, prompt an announcement: the revocations in force, under a key
+that every radio has. That gives its receiver no clock, evidence or other record. So the receiver
+may be on another clock, on which each of this node's turns meets one of its own. Answers are
+therefore also sent at the time of its windows. A revoked radio can prompt announcements at will, so
+their rate is bounded. See journal/key-announcements.md.
 """
 
 import math
+from dataclasses import dataclass
 
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
-from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
+from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import REVOCATION, Cell
 from cellmesh.protocol.effects import Purpose
@@ -17,18 +21,35 @@ from cellmesh.protocol.sync.frame_keys import open_with_keys
 from cellmesh.protocol.sync.framing import PAST_SLOT_COUNT, Framer, OutgoingFrame
 from cellmesh.protocol.sync.key_requests import KeyRequester
 from cellmesh.protocol.sync.offers import DOUBLING_ROUNDS
-from cellmesh.protocol.wire.envelope import Header, has_clock_header, open_frame
-from cellmesh.protocol.wire.frame_codec import decode_items
-from cellmesh.protocol.wire.frames import Fragment, Update
+from cellmesh.protocol.wire.envelope import (
+    Header,
+    count_overhead_bytes,
+    has_clock_header,
+    open_frame,
+    read_clock_slot,
+)
+from cellmesh.protocol.wire.frame_codec import FrameBody, decode_items
+from cellmesh.protocol.wire.frames import CallMarker, Fragment, Update
 
 ANSWERING_RELAY_COUNT = 2  # About so many of the relays in range answer one refused frame.
-LAPS_PER_TURN = 8  # Over time, announcements take one of a relay's turns in so many,
-BURST_TURN_COUNT = 8  # after so many at once.
-# The turns may not reach the node. So after refused frames for this many laps, any node that hears
-# them answers in windows. The count doubles with each such answer, sent or heard.
-MIN_WINDOW_WAIT_LAPS = 2
-MAX_WINDOW_WAIT_LAPS = 16
+LAPS_PER_TURN = 8  # Over time, announcements take the airtime of one turn in so many laps,
+BURST_TURN_COUNT = 14  # after that of so many at once.
+ANSWER_RESERVE_TURNS = 8  # The announcements in turns leave so much of that to the answers.
+DENSE_WAIT_LAPS = 2  # Before the first answer among many relays, whose turns mostly suffice.
 WINDOW_PROBABILITY = 0.7  # Two nodes that start together then hear each other, and one stops.
+MAX_ANSWER_TURNS = 1.5  # The airtime of a long frame, which the least budget holds.
+
+
+@dataclass(slots=True)
+class _Progress:
+    """Of one pass through the revocations in force."""
+
+    index: int = 0
+    offset: int = 0
+
+    @property
+    def has_started(self) -> bool:
+        return bool(self.index or self.offset)
 
 
 class KeyAnnouncer:
@@ -40,13 +61,15 @@ class KeyAnnouncer:
         self._state = state
         self._framer = framer
         self._fragmenter = Fragmenter(context.network)  # Its fragments are not trusted.
-        self._offsets = {SlotKind.TURN: 0, SlotKind.WINDOW: 0}
-        self._indexes = {SlotKind.TURN: 0, SlotKind.WINDOW: 0}  # Of the revocation.
+        self._turn_progress, self._answer_progress = _Progress(), _Progress()
         self._is_turn_due = False
-        self._turns_spent_until_us = 0
-        self._refused_us = self._wait_start_us = DISTANT_PAST_US
-        self._wait_laps = MIN_WINDOW_WAIT_LAPS
-        self.window_due_us = NEVER_US
+        self._turn_cost_us = LAPS_PER_TURN * grid.turn_interval_us
+        self._spent_until_us = 0
+        self._refused_us = self._wait_end_us = DISTANT_PAST_US
+        self._other_offset_us = 0  # The last refused frame's clock minus the monotonic one.
+        self._is_answer_long = True
+        self.answer_us = NEVER_US  # The time of its next frame.
+        self.relay_count = 0
         self.requester = KeyRequester(context, grid, framer.keys.announcement_key)
 
     def receive_refused_frame(self, payload: bytes, request_us: int, now_us: int) -> None:
@@ -65,70 +88,115 @@ class KeyAnnouncer:
             return
         elif not self._state.clock.is_set:
             self.requester.note_unopened_frame(payload, request_us, now_us)
-        min_slot = self._grid.find_next_slot(mesh_us) - PAST_SLOT_COUNT
+        if not retired_keys:
+            return
         # A short header also fails on another clock. With the clock, only the key can differ.
-        if retired_keys and (has_clock or open_with_keys(retired_keys, payload, min_slot)):
-            self._note_other_key(now_us)
+        min_slot = self._grid.find_next_slot(mesh_us) - PAST_SLOT_COUNT
+        if has_clock:
+            self._note_other_key(read_clock_slot(payload), request_us, now_us)
+        elif opened := open_with_keys(retired_keys, payload, min_slot):
+            self._note_other_key(opened[0].slot, request_us, now_us)
 
-    def claim_turn(self, relay_count: int, now_us: int) -> bool:
+    def claim_turn(self, now_us: int) -> bool:
         """Return whether this relay's turn is an announcement."""
-        has_started = bool(self._offsets[SlotKind.TURN] or self._indexes[SlotKind.TURN])
-        if not (self._is_turn_due or has_started):
+        if not (self._is_turn_due or self._turn_progress.has_started):
             return False
-        self._is_turn_due, cost_us = False, LAPS_PER_TURN * self._grid.turn_interval_us
-        is_drawn = self._context.rng.random() * (1 + relay_count) < ANSWERING_RELAY_COUNT
-        if self._turns_spent_until_us > now_us + BURST_TURN_COUNT * cost_us or not (
-            is_drawn or has_started
-        ):
-            return False
-        self._turns_spent_until_us = max(self._turns_spent_until_us, now_us) + cost_us
-        return True
+        self._is_turn_due = False
+        is_drawn = self._context.rng.random() * (1 + self.relay_count) < ANSWERING_RELAY_COUNT
+        has_budget = self._get_budget_us(ANSWER_RESERVE_TURNS) <= now_us
+        return has_budget and (is_drawn or self._turn_progress.has_started)
 
-    def build_frame(self, slot: int, now_us: int) -> OutgoingFrame | None:
-        kind, frame = self._grid.get_kind(slot), self._framer.create_frame(slot, has_clock=True)
-        versions = self._framer.keys.list_current_revocations(frame.body.origin.time_us)
-        if not versions or (
-            kind is SlotKind.WINDOW and self._context.rng.random() > WINDOW_PROBABILITY
-        ):
+    def build_turn(self, slot: int, now_us: int) -> OutgoingFrame | None:
+        frame = self._framer.create_frame(slot, has_clock=True)
+        return self._fill_frame(frame.body, self._turn_progress, now_us)
+
+    def build_answer(self, slot: int, balance_us: float, now_us: int) -> OutgoingFrame | None:
+        """Call this at `answer_us`, with an unused `slot` for the nonce.
+
+        Passes alternate. Long frames are mostly whole, but last into the other clock's first turn.
+        """
+        context, airtimes_us = self._context, self._grid.airtimes_us
+        airtime_us = airtimes_us[SlotKind.WINDOW]
+        if self._is_answer_long:
+            airtime_us = round(MAX_ANSWER_TURNS * airtimes_us[SlotKind.TURN])
+        if now_us > self.answer_us + SYNC_DURATION_US or balance_us < airtime_us:
+            self._plan_answer(now_us + 1)
             return None
-        index, offset = self._indexes[kind] % len(versions), self._offsets[kind]
-        update = Update(versions[index], DISTANT_PAST_US)
-        fragment = self._fragmenter.add_fragment(frame.body, update, offset, Purpose.REPAIR)
+        size_bytes = context.radio.get_max_size_bytes(airtime_us) - count_overhead_bytes(True)
+        origin = self._framer.create_origin(context.address, context.session_id, slot)
+        body = FrameBody(context.network, origin, size_bytes)
+        body.add_item(CallMarker())
+        frame = self._fill_frame(body, self._answer_progress, now_us)
+        if frame and self._answer_progress.has_started:
+            self._plan_answer(now_us + airtime_us)
+        else:
+            self._is_answer_long = not self._is_answer_long
+            self._end_answer(now_us)
+        return frame
+
+    def _fill_frame(
+        self, body: FrameBody, progress: _Progress, now_us: int
+    ) -> OutgoingFrame | None:
+        if not (versions := self._framer.keys.list_current_revocations(body.origin.time_us)):
+            return None
+        update = Update(versions[progress.index % len(versions)], DISTANT_PAST_US)
+        fragment = self._fragmenter.add_fragment(body, update, progress.offset, Purpose.REPAIR)
         assert fragment is not None  # A window has room for the shortest fragment.
-        self._offsets[kind] = (fragment.offset + len(fragment.data)) % fragment.size_bytes
-        self._indexes[kind] = (index + (not self._offsets[kind])) % len(versions)
-        if kind is SlotKind.WINDOW and not (self._offsets[kind] or self._indexes[kind]):
-            self._end_window_answer(now_us)
-        return frame._replace(is_announcement=True)
+        progress.offset = (fragment.offset + len(fragment.data)) % fragment.size_bytes
+        progress.index = (progress.index + (not progress.offset)) % len(versions)
+        size_bytes = len(body.writer.to_bytes()) + count_overhead_bytes(True)
+        is_turn = progress is self._turn_progress
+        self._spend_budget(self._grid.sizes_bytes[SlotKind.TURN] if is_turn else size_bytes, now_us)
+        return OutgoingFrame(True, body, is_announcement=True)
 
     def _receive_announcement(self, header: Header, body: bytes, now_us: int) -> None:
         origin = self._framer.create_origin(header.sender, header.session_id, header.slot)
         self.requester.postpone_request(now_us)
         own = self._framer.keys.list_current_revocations(now_us + self._state.clock.offset_us)
-        for item in decode_items(self._context.network, origin, body):
+        items = decode_items(self._context.network, origin, body)
+        for item in items:
             if isinstance(item, Update) and isinstance(item.content, Fragment):
                 # The sender of another revocation may itself be the node that lacks this one.
                 is_same = list(map(get_short_fingerprint, own)) == [item.content.fingerprint]
-                if is_same and not origin.is_turn:
-                    self._end_window_answer(now_us)
+                if is_same and isinstance(items[0], CallMarker):
+                    self._spend_budget(len(body) + count_overhead_bytes(True), now_us)
+                    self._end_answer(now_us)
                 self._merge_fragment(item.content, now_us)
 
-    def _note_other_key(self, now_us: int) -> None:
+    def _note_other_key(self, slot: int, request_us: int, now_us: int) -> None:
         grid, self._is_turn_due = self._grid, True
+        self._other_offset_us = grid.get_start_us(slot) - request_us
         if now_us > self._refused_us + grid.catch_up_us:
-            self._wait_start_us, self._wait_laps = now_us, MIN_WINDOW_WAIT_LAPS
+            wait_laps = DENSE_WAIT_LAPS * (self.relay_count >= MAX_SPARSE_COUNT)
+            self._wait_end_us = now_us + wait_laps * grid.lap_us
+            self._is_answer_long = True
         self._refused_us = now_us
-        has_waited = now_us >= self._wait_start_us + self._wait_laps * grid.turn_interval_us
-        if has_waited and self.window_due_us == NEVER_US:
-            rank = self._context.rng.random() * grid.owner_count  # As for an offer.
-            delay_rounds = DOUBLING_ROUNDS * math.log2(1 + rank)
-            self.window_due_us = now_us + round(delay_rounds * grid.round_us)
+        if now_us >= self._wait_end_us and self.answer_us == NEVER_US and self._state.clock.is_set:
+            rank = self._context.rng.random() * self._framer.count_senders()  # As for an offer.
+            delay_rounds = 0.5 + DOUBLING_ROUNDS * math.log2(1 + rank)
+            self._plan_answer(now_us + round(delay_rounds * grid.round_us))
 
-    def _end_window_answer(self, now_us: int) -> None:
-        if self.window_due_us != NEVER_US:
-            self._wait_laps = min(2 * self._wait_laps, MAX_WINDOW_WAIT_LAPS)
-        self.window_due_us, self._wait_start_us = NEVER_US, now_us
-        self._offsets[SlotKind.WINDOW] = self._indexes[SlotKind.WINDOW] = 0
+    def _get_budget_us(self, reserve_turns: int) -> int:
+        """Return the time from which the budget has an announcement beside that reserve."""
+        return self._spent_until_us - (BURST_TURN_COUNT - reserve_turns) * self._turn_cost_us
+
+    def _spend_budget(self, size_bytes: int, now_us: int) -> None:
+        """A heard answer counts too, so that a node's neighbours share one budget."""
+        share = self._context.radio.airtime_us[size_bytes] / self._grid.airtimes_us[SlotKind.TURN]
+        start_us = min(self._spent_until_us, now_us + BURST_TURN_COUNT * self._turn_cost_us)
+        self._spent_until_us = max(start_us, now_us) + round(share * self._turn_cost_us)
+
+    def _plan_answer(self, earliest_us: int) -> None:
+        """Choose a window of the other clock."""
+        grid, earliest_us = self._grid, max(earliest_us, self._get_budget_us(0))
+        first_slot = grid.find_next_slot(earliest_us + self._other_offset_us)
+        skip_count = self._context.rng.random() > WINDOW_PROBABILITY
+        window = grid.find_slot(SlotKind.WINDOW, first_slot, skip_count)
+        self.answer_us = grid.get_start_us(window) - self._other_offset_us
+
+    def _end_answer(self, now_us: int) -> None:
+        self._wait_end_us = now_us + self._grid.lap_us
+        self.answer_us, self._answer_progress = NEVER_US, _Progress()
 
     def _merge_fragment(self, fragment: Fragment, now_us: int) -> None:
         if (record := self._fragmenter.merge_fragment(fragment)) is None:

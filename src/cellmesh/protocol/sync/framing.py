@@ -47,6 +47,10 @@ class Framer:
     def has_lagging_neighbour(self) -> bool:
         return bool(self._lagging_senders)
 
+    def count_senders(self) -> int:
+        """Return the number of nodes of which this boot has accepted a frame."""
+        return len(self._last_frames)
+
     def create_frame(
         self, slot: int, has_clock: bool = False, slot_count: int = 1
     ) -> OutgoingFrame:
