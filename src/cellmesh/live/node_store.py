@@ -58,6 +58,10 @@ def mark_restored(store_directory: Path) -> None:
     (store_directory / RESTORED_MARKER_NAME).touch(PRIVATE_FILE_MODE)
 
 
+def _is_unconfirmed_broadcast(message: SentMessage) -> bool:
+    return message.recipient.startswith("#") and message.confirmation is None
+
+
 def _is_record_format_1(records: dict[str, bytes]) -> bool:
     has_streams = any(key.startswith("streams/") for key in records)  # Not another protocol's.
     return has_streams and records.get(RECORD_FORMAT_KEY) == msgspec.msgpack.encode(1)
@@ -249,13 +253,13 @@ class NodeStore(SqliteStore):
         return True
 
     def expire_message(self, message_id: str) -> bool:
-        """Return whether the message changed. It expires if it awaits a delivery."""
+        """Return whether the message changed. It expires if it is pending or awaits a delivery."""
         message = self.sent_messages.get(message_id)
         if (
             message is None
             or message.is_expired
             or message.state == "delivered"
-            or (message.recipient.startswith("#") and message.confirmation is None)
+            or (message.state == "acknowledged" and _is_unconfirmed_broadcast(message))
         ):
             return False
         self._write_sent_message(msgspec.structs.replace(message, is_expired=True))

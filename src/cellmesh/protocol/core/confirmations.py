@@ -53,6 +53,12 @@ class ConfirmedSets:
         self._add_message(message)
         self.merge_mask(message.id, 1 << self._context.address)
 
+    def note_walk_in(self) -> None:
+        """Take a new identity, which may add a recipient to each own message."""
+        for message_id in self.masks:
+            if message_id.sender == self._context.address:
+                self._context.emit_event(MessageConfirmed(message_id, ()))
+
     def merge_mask(self, message_id: MessageId, mask: int) -> int:
         """Return the new members."""
         if new_mask := mask & ~self.masks.get(message_id, mask):

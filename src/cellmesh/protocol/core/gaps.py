@@ -174,6 +174,7 @@ class GapPolicy:
             message.owner, ()
         ):
             inbox.skip_hole(inbox.list_holes([message])[0], now_us)
+        assert not inbox.can_deliver(message), f"message_id={message.id} is evicted undelivered"
 
     def review_holes(self, heard_us: int, now_us: int) -> None:
         """`heard_us` is the time of the last accepted frame."""

@@ -3,15 +3,21 @@
 A message passes once the messages that it links to have. One for this reader enters the inbox as
 it passes. Without a lost disk a sender's messages form one chain; a message that passes without
 following the last one that did reveals a fork.
+
+Cursors and gaps decide only when a message is delivered, and with which mark. Its id decides
+whether: each held message that is addressed to this reader and readable is in the inbox exactly
+once, unless it is blocked.
 """
 
 from collections.abc import Callable
+from itertools import groupby
 from typing import Any, NamedTuple
 
 import msgspec
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.clock import MAX_UNDATED_US, MILLISECOND_US
+from cellmesh.protocol.core.delivered import DeliveredIds
 from cellmesh.protocol.core.directory import BodyCodec, Directory
 from cellmesh.protocol.core.grid import get_coordinates
 from cellmesh.protocol.core.recipients import is_direct
@@ -27,7 +33,7 @@ MAX_CURSOR_LIST_SIZE = 2 * RING_SIZE  # The oldest element then concerns no mess
 class Gap(NamedTuple):
     """The numbers above `after_number`, up to `last_number`, that a notice has covered.
 
-    They are those of `session_id`, and those that earlier sessions of the chain had.
+    They are those of `session_id`, and unless `is_exact`, those of the chain's earlier sessions.
     """
 
     chain_id: int
@@ -36,12 +42,14 @@ class Gap(NamedTuple):
     max_stamp: int
     session_id: int | None = None
     next_session_id: int | None = None  # That of the message which waited for them.
+    is_exact: bool = False
 
     def includes_message(self, message: Message) -> bool:
         if message.session_id == self.session_id:
             return self.after_number < message.number <= self.last_number
         return (
-            message.session_id != self.next_session_id
+            not self.is_exact
+            and message.session_id != self.next_session_id
             and message.chain_id == self.chain_id
             and self.after_number < message.number <= self.last_number
             and message.stamp <= self.max_stamp
@@ -54,7 +62,6 @@ class Cursor(msgspec.Struct, array_like=True):
     passed_numbers: dict[int, int] = {}  # By session: each number up to this one has passed.
     tip: Link | None = None  # The last message that passed.
     chain_id: int = 0  # Of `tip`.
-    delivered_links: list[Link] = []
     gaps: list[Gap] = []
     reset_sessions: list[int] = []  # Those that revealed a fork.
     is_reset_due: bool = False  # The last has no notice, since the inbox has no message.
@@ -114,6 +121,7 @@ class Inbox:
             int(sender): cursor
             for sender, cursor in context.load_records(CURSOR_KEY_PREFIX, Cursor)
         }
+        self._delivered_ids = DeliveredIds(context)
         self._delivered_us: dict[int, int] = {}  # By sender: the last delivery of this boot.
         # By sender, lowest first: the messages that have not passed.
         self.blocked_messages: dict[int, list[Message]] = {}
@@ -129,25 +137,23 @@ class Inbox:
 
     def advance_cursor(self, sender: int, now_us: int) -> None:
         """Pass, and deliver, each message of `sender` that can."""
-        cursor, blocked = self._get_cursor(sender), []
-        has_entry = self._context.address in self._directory.roster_names
-        for message in sorted(self._store.rings.get(sender, {}).values(), key=_get_rank):
-            if self._is_in_gap(cursor, message):
-                if self.is_addressed(message) and message.link not in cursor.delivered_links:
-                    self._deliver_late_message(cursor, message, now_us)
-            elif message.number > cursor.passed_numbers.get(message.session_id, 0):
-                blocked.append(message)
-            elif has_entry and self._is_of_new_channel(cursor, message):
-                self._deliver_late_message(cursor, message, now_us)
+        cursor, ring = self._get_cursor(sender), self._store.rings.get(sender, {})
+        self._deliver_late_messages(sender, now_us)
+        if sender in self._directory.revoked_addresses:
+            self._report_refused_messages(sender)
+        blocked = [each for each in ring.values() if not self._has_passed(cursor, each)]
+        blocked.sort(key=_get_rank)
         index = 0
         while index < len(blocked):  # A raised stamp can rank a message above its successors.
             if self._pass_message(cursor, blocked[index], blocked, now_us):
-                passed = blocked[index]
+                passed, blocked_count = blocked[index], len(blocked)
                 blocked = [
                     each
                     for each in blocked
                     if each.session_id != passed.session_id or each.number > passed.number
                 ]
+                if len(blocked) < blocked_count - 1:  # It has skipped a blocked one.
+                    self._deliver_late_messages(sender, now_us)
                 index = 0
             else:
                 index += 1
@@ -158,6 +164,14 @@ class Inbox:
             self.blocked_messages[sender] = blocked
         else:
             self.blocked_messages.pop(sender, None)
+
+    def can_deliver(self, message: Message) -> bool:
+        """Return whether `message` is for this reader, is readable, and is not in the inbox."""
+        return (
+            self.is_addressed(message)
+            and message.key not in self._delivered_ids
+            and self._open_text(message) is not None
+        )
 
     def list_holes(self, blocked: list[Message]) -> list[Hole]:
         """Return what some of one sender's blocked messages wait for, lowest first."""
@@ -203,27 +217,16 @@ class Inbox:
         if is_return or is_unrelated or hole.is_recovered or (is_earlier and cursor.reset_sessions):
             self._cross_fork(cursor, message)
         is_exact = passed_number is not None or hole.link == message.link
-        self._flush_resets(sender, cursor)
-        self._context.emit_event(
-            GapNoticed(
-                sender,
-                self._directory.get_name(sender),
-                session_id,
-                first_number * is_exact,
-                number,
-            )
+        gap = Gap(
+            message.chain_id,
+            first_number - 1,
+            number,
+            hole.max_stamp,
+            session_id,
+            message.session_id,
+            is_exact,
         )
-        _append_bounded(
-            cursor.gaps,
-            Gap(
-                message.chain_id,
-                first_number - 1,
-                number,
-                hole.max_stamp,
-                session_id,
-                message.session_id,
-            ),
-        )
+        self._add_gap(sender, cursor, gap)
         self._move_tip(cursor, hole.link, message)
         self.advance_cursor(sender, now_us)
 
@@ -237,15 +240,42 @@ class Inbox:
     def _is_in_gap(self, cursor: Cursor, message: Message) -> bool:
         return any(gap.includes_message(message) for gap in cursor.gaps)
 
-    def _is_of_new_channel(self, cursor: Cursor, message: Message) -> bool:
-        """Return whether `message` has passed while this reader was not on its channel."""
-        if is_direct(message.recipient) or not self.is_addressed(message) or message.stamp < 0:
-            return False
-        ring, links = self._store.rings[message.owner], cursor.delivered_links
-        # A retained message may be older than all of a full list.
-        return message.link not in links and (
-            len(links) < MAX_CURSOR_LIST_SIZE or message != min(ring.values(), key=_get_rank)
+    def _has_passed(self, cursor: Cursor, message: Message) -> bool:
+        passed_number = cursor.passed_numbers.get(message.session_id, 0)
+        return message.number <= passed_number or self._is_in_gap(cursor, message)
+
+    def _add_gap(self, sender: int, cursor: Cursor, gap: Gap) -> None:
+        assert gap.session_id is not None
+        self._flush_resets(sender, cursor)
+        name, first_number = self._directory.get_name(sender), (gap.after_number + 1) * gap.is_exact
+        self._context.emit_event(
+            GapNoticed(sender, name, gap.session_id, first_number, gap.last_number)
         )
+        _append_bounded(cursor.gaps, gap)
+        self._store_cursor(sender)
+
+    def _report_refused_messages(self, sender: int) -> None:
+        """Give gap notices for a revoked sender's undelivered messages, which may be forged."""
+        cursor, delivered_ids = self._cursors[sender], self._delivered_ids
+        messages = sorted(
+            (
+                each
+                for each in self._store.list_messages(sender)
+                if each.recipient in self.recipient_names and not self._is_in_gap(cursor, each)
+            ),
+            key=_get_rank,
+        )
+        runs = groupby(messages, lambda each: (each.session_id, each.key in delivered_ids))
+        for (session_id, is_delivered), run in runs:
+            if is_delivered:
+                continue
+            refused = sorted(run)
+            first, last = refused[0], refused[-1]
+            after_number = min(first.number - 1, cursor.passed_numbers.get(session_id, 0))
+            is_exact = session_id in cursor.passed_numbers
+            gap = Gap(last.chain_id, after_number, last.number, last.stamp, session_id)
+            self._add_gap(sender, cursor, gap._replace(is_exact=is_exact))
+            self._move_tip(cursor, last.link, last)
 
     def _list_awaited_links(self, cursor: Cursor, message: Message) -> list[Link]:
         """The skipped messages may be for any node that is not a reader of `message`."""
@@ -270,8 +300,11 @@ class Inbox:
     def _is_first_after_loss(self, cursor: Cursor, message: Message) -> bool:
         """It follows a loss cell, or a recovered message that may not be the lost disk's last."""
         loss = self._store.cells[LOSS][message.owner]
-        if loss is not None and 0 <= loss.stamp < message.stamp and not cursor.reset_sessions:
-            return True
+        if loss is not None and 0 <= loss.stamp < message.stamp:
+            is_new_boot = message.session_id not in cursor.passed_numbers
+            # No message since the loss has passed, so each earlier notice was of another loss.
+            if not cursor.reset_sessions or (is_new_boot and cursor.tip_stamp < loss.stamp):
+                return True
         links = message.links
         if len(links) < 2 or message.stamp < 0 or message.session_id in cursor.passed_numbers:
             return False
@@ -312,14 +345,15 @@ class Inbox:
             self._cross_fork(cursor, message)
         elif self._is_first_after_loss(cursor, message):
             self._add_reset(message.owner, cursor, message.session_id)
-        if text is not None and message.link not in cursor.delivered_links:
+        if text is not None and message.key not in self._delivered_ids:
             if self._store.get_created_us(message) >= self._delivered_us.get(message.owner, 0):
                 cursor.is_forked = False  # It was sent after all that the inbox has.
             is_late = cursor.precedes_tip(message) and any(
-                each.stamp > message.stamp and each.link in cursor.delivered_links
+                each.stamp > message.stamp and each.key in self._delivered_ids
                 for each in self._store.rings[message.owner].values()
             )
-            is_order_unknown = not is_late and cursor.is_forked and bool(cursor.delivered_links)
+            has_delivery = message.owner in self._delivered_ids.senders
+            is_order_unknown = not is_late and cursor.is_forked and has_delivery
             self._deliver_message(cursor, message, text, is_late, is_order_unknown, now_us)
         self._move_tip(cursor, message.link, message)
         return True
@@ -359,7 +393,7 @@ class Inbox:
         if session_id not in cursor.reset_sessions:
             _append_bounded(cursor.reset_sessions, session_id)
             cursor.is_reset_due = True
-            if cursor.delivered_links or cursor.gaps:
+            if sender in self._delivered_ids.senders or cursor.gaps:
                 self._flush_resets(sender, cursor)
             self._store_cursor(sender)
 
@@ -380,10 +414,20 @@ class Inbox:
             return None
         return self._codec.open_body(message.id, message.body, member.public_key)
 
-    def _deliver_late_message(self, cursor: Cursor, message: Message, now_us: int) -> None:
-        if (text := self._open_text(message)) is not None:
-            self._deliver_message(cursor, message, text, True, False, now_us)
-            self._store_cursor(message.owner)
+    def _deliver_late_messages(self, sender: int, now_us: int) -> None:
+        """Deliver what has passed, or left the ring, while it was unreadable or for others."""
+        cursor, ring = self._cursors[sender], self._store.rings.get(sender, {})
+        due_messages = [
+            each
+            for each in self._store.list_messages(sender)
+            if self.is_addressed(each)
+            and each.key not in self._delivered_ids
+            and (each.link not in ring or self._has_passed(cursor, each))
+        ]
+        for message in sorted(due_messages, key=_get_rank):
+            if (text := self._open_text(message)) is not None:
+                self._deliver_message(cursor, message, text, True, False, now_us)
+                self._store_cursor(sender)
 
     def _deliver_message(
         self,
@@ -412,7 +456,7 @@ class Inbox:
             )
         )
         self._delivered_us[sender] = now_us
-        _append_bounded(cursor.delivered_links, message.link)
+        self._delivered_ids.add_id(message.key)
         if is_direct(message.recipient):
             self._publish_record(self._extend_receipt(cursor, message))
         elif message.needs_confirmation:

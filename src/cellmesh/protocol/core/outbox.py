@@ -1,6 +1,5 @@
 """This node's own ring: sends, acknowledgements, receipts, and the messages of its lost disks."""
 
-from collections import deque
 from collections.abc import Iterator
 
 import msgspec
@@ -10,12 +9,14 @@ from cellmesh.protocol.core.clock import MeshClock
 from cellmesh.protocol.core.directory import BodyCodec, Directory
 from cellmesh.protocol.core.recipients import get_name_code, is_direct
 from cellmesh.protocol.core.records import (
+    LOSS,
     MAX_LINK_COUNT,
     SECOND_MS,
     Link,
     Message,
     Receipt,
     get_chain_id,
+    is_ring_ahead,
 )
 from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.effects import (
@@ -28,6 +29,7 @@ from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.values import RING_SIZE, MessageId, WriteRefusedError
 
 SENT_KEY_PREFIX = "sent/"
+EXPIRED_KEY_PREFIX = "expired/"
 CHAIN_KEY = "chain"
 
 
@@ -72,7 +74,9 @@ class Outbox:
         # By recipient: the number of this boot's last message to it, since the last other link.
         self._last_numbers: dict[int, int] = {}
         self._run_start: tuple[int, tuple[Link, ...]] | None = None  # Its number and its links.
-        self._expired_messages: deque[Message] = deque(maxlen=RING_SIZE)  # Without a receipt.
+        # The headers of the last evicted direct messages without a receipt, oldest first.
+        expired = (header for _, header in context.load_records(EXPIRED_KEY_PREFIX, Message))
+        self._expired_messages: list[Message] = sorted(expired, key=lambda each: each.rank)
         self._reported_links: set[Link] = set()
 
     def get_state(self, link: Link) -> WriteState | None:
@@ -182,11 +186,11 @@ class Outbox:
         )
         return sent if is_later else None
 
-    def compute_loss_bound(self, recovered: Message, now_us: int) -> int:
-        """Return a stamp from that of `recovered` to below this disk's own later messages."""
+    def compute_loss_bound(self, recovered_stamp: int, now_us: int) -> int:
+        """Return a stamp from `recovered_stamp` to below this disk's own later messages."""
         stamps = (self._ring[link].stamp - 1 for link in self._sent)
-        bound = max(recovered.stamp, self._clock.compute_stamp(now_us, SECOND_MS))
-        return min((each for each in stamps if each >= recovered.stamp), default=bound)
+        bound = max(recovered_stamp, self._clock.compute_stamp(now_us, SECOND_MS))
+        return min((each for each in stamps if each >= recovered_stamp), default=bound)
 
     def find_unproven_eviction(self) -> int | None:
         """Return the last stamp of a message whose predecessor is absent without proof.
@@ -216,7 +220,7 @@ class Outbox:
 
     def confirm_deliveries(self, receipt: Receipt) -> None:
         for message in filter(receipt.covers_message, list(self._expired_messages)):
-            self._expired_messages.remove(message)
+            self._forget_expired_message(message)
             self._context.emit_event(ReceiptReceived(message.id))
         for message in sorted(filter(receipt.covers_message, self._ring.values())):
             self.acknowledge_message(message.link)
@@ -270,9 +274,11 @@ class Outbox:
         return number - first_number, links
 
     def _compute_next_stamp(self, now_us: int) -> int:
-        """Return a stamp that ranks a message of this boot above the whole ring."""
+        """Return a stamp that ranks a message of this boot above the ring and the loss cell."""
         session_id = self._context.session_id
-        stamps = (each.stamp + (each.session_id != session_id) for each in self._ring.values())
+        stamps = [each.stamp + (each.session_id != session_id) for each in self._ring.values()]
+        if loss := self._store.cells[LOSS][self._context.address]:
+            stamps.append(loss.stamp + 1)
         stamp = max(self._clock.compute_stamp(now_us, SECOND_MS), max(stamps, default=0))
         return self._clock.note_stamp(stamp)
 
@@ -310,17 +316,34 @@ class Outbox:
 
     def _trim_ring(self, added: Message) -> None:
         for oldest in self._store.list_excess_messages(added):
+            # A lost disk has sent `added`, which it would have refused while `oldest` was pending.
+            is_same_boot = added.session_id == oldest.session_id
+            if is_same_boot and is_ring_ahead(added, oldest) and oldest.body is not None:
+                self.acknowledge_message(oldest.link)
             self._store.evict_message(oldest)
             if (sent := self._sent.pop(oldest.link, None)) is None:
                 continue
-            self._context.store_record(self._get_store_key(sent), None)
-            if is_direct(oldest.recipient) and sent.state is not WriteState.DELIVERED:
+            self._context.store_record(_get_store_key(SENT_KEY_PREFIX, sent.link), None)
+            awaits_receipt = is_direct(oldest.recipient) and sent.state is not WriteState.DELIVERED
+            if awaits_receipt or sent.state is WriteState.PENDING:
                 self._context.emit_event(MessageExpired(oldest.id))
-                self._expired_messages.append(oldest)
+            if awaits_receipt:
+                self._add_expired_message(oldest._replace(body=None))
 
-    def _get_store_key(self, sent: SentMessage) -> str:
-        return f"{SENT_KEY_PREFIX}{sent.link[0]}/{sent.link[1]}"
+    def _add_expired_message(self, header: Message) -> None:
+        self._expired_messages.append(header)
+        self._context.store_record(_get_store_key(EXPIRED_KEY_PREFIX, header.link), header)
+        if len(self._expired_messages) > RING_SIZE:
+            self._forget_expired_message(self._expired_messages[0])
+
+    def _forget_expired_message(self, header: Message) -> None:
+        self._expired_messages.remove(header)
+        self._context.store_record(_get_store_key(EXPIRED_KEY_PREFIX, header.link), None)
 
     def _store_sent(self, sent: SentMessage) -> None:
         self._sent[sent.link] = sent
-        self._context.store_record(self._get_store_key(sent), sent)
+        self._context.store_record(_get_store_key(SENT_KEY_PREFIX, sent.link), sent)
+
+
+def _get_store_key(prefix: str, link: Link) -> str:
+    return f"{prefix}{link[0]}/{link[1]}"

@@ -4,7 +4,8 @@ What it holds depends only on the set of records that it has been given, not on 
 nodes that exchange their differences therefore end up equal.
 
 A sender's last message to each recipient is retained after it has left the ring. No later message
-would link to it, so a reader that was away would get neither it nor a gap notice.
+would link to it, so a reader that was away would get neither it nor a gap notice. After a lost
+disk, several messages can be the last.
 """
 
 from collections.abc import Collection, Iterator, Sequence
@@ -47,6 +48,23 @@ def _get_ring_size(receipt: Receipt) -> int:
     return CELL_RECEIPT_COUNT if receipt.recipient == receipt.owner else RING_SIZE
 
 
+def supersedes_message(later: Message, message: Message) -> bool:
+    """Return whether `later` makes it needless to retain `message`. The relation is transitive.
+
+    A rank alone proves no order: a sender raises the stamps of a restored disk's messages, and no
+    message of another chain links to `message`. Converted numbers count in their session only.
+    """
+    if later.body is None or later.recipient != message.recipient:
+        return False
+    if later.link == message.link:
+        return later.stamp >= message.stamp
+    return (
+        later.chain_id == message.chain_id
+        and later.rank > message.rank
+        and (later.number > message.number or message.stamp < 0)
+    )
+
+
 class RecordStore:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
@@ -71,6 +89,10 @@ class RecordStore:
         if len(key) == 4:
             return self._receipts.get(key[::3], {}).get(link)
         return self.rings.get(sender, {}).get(link) or self._retained.get(sender, {}).get(link)
+
+    def list_messages(self, sender: int) -> list[Message]:
+        """Return the retained messages of `sender`, and those of its ring."""
+        return [*self._retained.get(sender, {}).values(), *self.rings.get(sender, {}).values()]
 
     def list_client_kinds(self, owner: int) -> tuple[int, ...]:
         """Return the basic kinds, and those of the owner's held place cells."""
@@ -149,6 +171,9 @@ class RecordStore:
     def add_message(self, message: Message) -> Message | None:
         """Return the merged message if it changes the ring, which may then have excess messages."""
         ring = self.rings.setdefault(message.owner, {})
+        if message.link not in ring and (retained := self.get_record(message.key)) is not None:
+            assert isinstance(retained, Message)
+            message = retained._replace(stamp=max(retained.stamp, message.stamp))
         if (old := ring.get(message.link)) is not None:
             fuller = old if message.body is None else message
             message = fuller._replace(stamp=max(old.stamp, message.stamp))
@@ -174,13 +199,9 @@ class RecordStore:
         )
 
     def may_retain(self, message: Message) -> bool:
-        """Return whether `message`, which is not in the ring, outranks all to its recipient."""
-        rings = (self.rings.get(message.owner, {}), self._retained.get(message.owner, {}))
-        return message.body is not None and all(
-            each.rank < message.rank
-            for ring in rings
-            for each in ring.values()
-            if each.recipient == message.recipient and each.body is not None
+        """Return whether no held message supersedes `message`, which is not in the ring."""
+        return message.body is not None and not any(
+            supersedes_message(each, message) for each in self.list_messages(message.owner)
         )
 
     def list_excess_messages(self, added: Message) -> list[Message]:
@@ -202,7 +223,8 @@ class RecordStore:
         self._context.store_record(_get_store_key(MESSAGE_KEY_PREFIX, message), None, subject)
         if self.may_retain(message):
             self._retained.setdefault(message.owner, {})[message.link] = message
-            self._context.store_record(_get_store_key(RETAINED_KEY_PREFIX, message), message)
+            key = _get_store_key(RETAINED_KEY_PREFIX, message)
+            self._context.store_record(key, message, subject)
         else:
             self._sent_us.pop(message.key, None)
             self.changes.append((message, None))
@@ -224,12 +246,12 @@ class RecordStore:
 
     def _release_retained_message(self, added: Message) -> None:
         retained = self._retained.get(added.owner, {})
-        for each in list(retained.values()) if added.body is not None else ():
-            if each.recipient == added.recipient and each.rank <= added.rank:
+        for each in list(retained.values()):
+            if supersedes_message(added, each):
                 del retained[each.link]
                 self._sent_us.pop(each.key, None)
                 self.changes.append((each, None))
-                self._context.store_record(_get_store_key(RETAINED_KEY_PREFIX, each), None)
+                self._context.store_record(_get_store_key(RETAINED_KEY_PREFIX, each), None, each.id)
 
     def _load_records(self) -> None:
         context = self._context

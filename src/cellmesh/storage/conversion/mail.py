@@ -1,7 +1,7 @@
 """Conversion of rings, receipts, the states of sent messages, and what a reader has delivered."""
 
 from collections import defaultdict
-from collections.abc import Container, Iterable
+from collections.abc import Container, Sequence
 from typing import Any
 
 from cellmesh.protocol.core.inbox import CURSOR_KEY_PREFIX, MAX_CURSOR_LIST_SIZE, Cursor, Gap
@@ -10,26 +10,27 @@ from cellmesh.protocol.core.outbox import CHAIN_KEY, SENT_KEY_PREFIX, Chain, Sen
 from cellmesh.protocol.core.owner import OWN_KEY_PREFIX
 from cellmesh.protocol.core.recipients import map_recipient_names
 from cellmesh.protocol.core.records import LOSS, Link, Message, Receipt
-from cellmesh.protocol.core.store import MESSAGE_KEY_PREFIX, RECEIPT_KEY_PREFIX
-from cellmesh.protocol.effects import MessageDelivered
+from cellmesh.protocol.core.store import (
+    MESSAGE_KEY_PREFIX,
+    RECEIPT_KEY_PREFIX,
+    RETAINED_KEY_PREFIX,
+)
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.provisioning import NodeKind, Provisioning
 from cellmesh.protocol.values import RING_SIZE, MessageId
 from cellmesh.storage.conversion.cells import create_own_cell
 from cellmesh.storage.conversion.old_records import OldRecords, RecipientLink, SenderState
 from cellmesh.storage.conversion.ring import RingConverter, read_rings
-from cellmesh.storage.store import InboxEvent
 
 
 def convert_mail(
-    old: OldRecords, version: int, inbox: Iterable[InboxEvent], provisioning: Provisioning
+    old: OldRecords, version: int, inbox_ids: Sequence[MessageId], provisioning: Provisioning
 ) -> dict[str, Any]:
     member, values = provisioning.member, dict[str, Any]()
     recipients = map_recipient_names(provisioning.network, member)
     delivered_links = defaultdict[int, dict[Link, None]](dict)  # By sender, oldest first.
-    for event in inbox:
-        if isinstance(event, MessageDelivered):
-            delivered_links[event.message_id.sender][event.message_id[1:]] = None
+    for message_id in inbox_ids:
+        delivered_links[message_id.sender][message_id[1:]] = None
     receipt_ids = {key for _, key in old.list_values("entries/receipt/", tuple[int, MessageId])}
     pending_receipts = []
     for sender, old_ring in read_rings(old).items():
@@ -47,6 +48,8 @@ def convert_mail(
             )
         ]
         values |= {_format_key(MESSAGE_KEY_PREFIX, each): each for each in messages}
+        retained = _list_retained_messages(ring.messages, messages)
+        values |= {_format_key(RETAINED_KEY_PREFIX, each): each for each in retained}
         receipts = [_create_receipt(ring, each) for each in ring.messages if each.id in receipt_ids]
         # Other holders of a receipt drop it if they lack the message, which names the recipient.
         own_receipts = _list_own_receipts(ring, delivered, member.address)[-RING_SIZE:]
@@ -66,6 +69,12 @@ def convert_mail(
 
 def _format_key(prefix: str, record: Message | Receipt) -> str:
     return f"{prefix}{record.owner}/{record.session_id}/{record.number}"
+
+
+def _list_retained_messages(messages: list[Message], kept: list[Message]) -> list[Message]:
+    """Return those of `messages`, which ascend, that are the last to a recipient and not `kept`."""
+    last_messages = {(each.recipient, each.chain_id): each for each in messages}
+    return [each for each in last_messages.values() if each not in kept]
 
 
 def _create_receipt(ring: RingConverter, message: Message) -> Receipt:
@@ -131,10 +140,7 @@ def _create_cursor(
 ) -> Cursor:
     """All that precedes the old cursors is a gap, so a message is late unless the inbox has it."""
     passed_links = [link for link in state.cursors.items() if link[1]]  # Oldest first.
-    cursor = Cursor(
-        dict(passed_links[-MAX_CURSOR_LIST_SIZE:]),
-        delivered_links=delivered_links[-MAX_CURSOR_LIST_SIZE:],
-    )
+    cursor = Cursor(dict(passed_links[-MAX_CURSOR_LIST_SIZE:]))
     if not (state.has_reset or state.is_reset_due):
         # Cursors omit the messages to others, which later messages name again.
         passed_ids = set(delivered_links)
