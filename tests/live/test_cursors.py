@@ -10,6 +10,7 @@ import time
 
 import pytest
 
+from cellmesh.client import RequestRefusedError
 from cellmesh.client.directory import DataDirectory
 from cellmesh.errors import InputError
 from cellmesh.live import cursors
@@ -61,8 +62,10 @@ def test_replaced_disk_refuses_exactly_the_lost_cursors(tmp_path, monkeypatch, i
         for count, cursor in enumerate(new_cursors, 1):
             assert count_read_entries(store, cursor, None) == count
             assert count_read_entries(store, cursor - 1, None) == count - 1
-            assert count_read_entries(store, count, None) == count
-        for cursor in old_cursors[0 if is_wiped else 3 :]:
+            received_at = store.read_inbox(count - 1, 1)[0].wall_clock_s
+            assert count_read_entries(store, count, received_at) == count
+        earlier_release_cursors = [1, 5]
+        for cursor in old_cursors[0 if is_wiped else 3 :] + earlier_release_cursors:
             with pytest.raises(InputError, match="read again from 0"):
                 count_read_entries(store, cursor, None)
 
@@ -102,6 +105,8 @@ def test_cursors_that_the_earlier_release_refused_stay_refused(tmp_path):
             for cursor in (1, 2):
                 result = run_after_cursor(mesh, "inbox", cursor)
                 assert (result.exit_code, "--after-received-at" in result.output) == (2, True)
+                with mesh.connect("ben") as ben, pytest.raises(RequestRefusedError):
+                    ben.read_inbox(cursor)
             mesh.restart()
 
 

@@ -249,11 +249,12 @@ class History:
             indexes = {kind: self.writes[cell.copy.value][0] for kind, cell in view.cells.items()}
             assert {kind: indexes.get(kind) for kind in KINDS} == expected_indexes, name
             assert set(node.list_records()) == set(self.owner.list_records()), name
-        for message in self.owner.state.store.rings[self.owner.address].values():
+        ring = self.owner.state.store.rings[self.owner.address]
+        for message in self.owner.state.store.list_messages(self.owner.address):
             index, recipient = self.sends[message.id]
             for name in RECIPIENTS[recipient] if message.body else ():
                 assert index in self.list_delivered_indexes(name), f"{name} lacks {index}"
-            if not self.lost_disk_names:
+            if not self.lost_disk_names and message.link in ring:
                 expected = (
                     WriteState.DELIVERED if recipient in self.nodes else WriteState.ACKNOWLEDGED
                 )

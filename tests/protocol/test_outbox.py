@@ -2,7 +2,8 @@
 
 import pytest
 
-from cellmesh.protocol.effects import MessageAcknowledged, MessageExpired, ReceiptReceived
+from cellmesh.protocol.core.records import MEMBER
+from cellmesh.protocol.effects import MessageAcknowledged, MessageConfirmed, MessageExpired, ReceiptReceived
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.values import RING_SIZE, WriteRefusedError
 
@@ -54,13 +55,36 @@ def test_only_an_undelivered_direct_message_expires(ana, cho):
     assert record_counts[1] == record_counts[2]
 
 
-def test_receipt_of_an_expired_message_is_reported_once(ana, ben):
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_receipt_of_an_expired_message_is_reported_once(ana, ben, is_restarted):
     ben.merge_records(expired := ana.send_acknowledged_message("ben", "text"))
     for _ in range(RING_SIZE):
         ana.send_message("#all", "text")
     assert ana.take_events(MessageExpired) == [MessageExpired(expired.id)]
-    ana.merge_records(*ben.list_receipts() * 2)
+    for _ in range(2):
+        (ana.restart() if is_restarted else ana).merge_records(*ben.list_receipts())
     assert ana.take_events(MessageEvent) == [ReceiptReceived(expired.id)]
+
+
+@pytest.mark.parametrize("recovered_count", [RING_SIZE, RING_SIZE - 1])
+def test_pending_message_of_a_backup_does_not_leave_the_ring_in_silence(ana, recovered_count):
+    """Only a whole ring of its own boot proves that it was acknowledged."""
+    first = ana.send_message("#all", "first")
+    snapshot = ana.take_snapshot()
+    ana.state.note_held_elsewhere(first)
+    later = [ana.send_acknowledged_message("#all", "later") for _ in range(recovered_count)]
+    ana.restart(snapshot).send_message("#all", "after the restore")
+    ana.take_events()
+    ana.merge_records(*reversed(later))
+    expected = MessageAcknowledged if recovered_count == RING_SIZE else MessageExpired
+    assert ana.take_events(MessageEvent) == [expected(first.id)]
+
+
+def test_walk_in_prompts_a_new_list_of_an_orders_recipients(ana, dee):
+    message_id = ana.state.send_message("#all", "pull back", ana.now_us, needs_confirmation=True)
+    ana.merge_records(dee.get_cell(dee, MEMBER))
+    assert ana.take_events(MessageConfirmed) == [MessageConfirmed(message_id, ())]
+    assert dee.address in ana.state.get_confirmation(message_id).missing
 
 
 @pytest.mark.parametrize("recipient", ["ana", "dee", "#unknown"])

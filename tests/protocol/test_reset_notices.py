@@ -213,7 +213,33 @@ def test_reader_does_not_wait_for_a_recovered_message_that_has_left_the_ring(ana
     ana.timeline.advance(60)
     for _ in range(RING_SIZE - 1):
         ana.send_acknowledged_message("#all", "later")
-    assert ana.state.store.get_record(recovered.key) is None
+    assert recovered.link not in ana.state.store.rings[ana.address]
     ben.receive_all(ana)
     entries = ben.wait_with_relay(ridge, 3600, [ana])
     assert sum(each.startswith("later") for each in entries) == RING_SIZE - 1
+
+
+@pytest.mark.parametrize("is_in_row", [False, True])
+def test_sender_that_recovers_only_a_cell_announces_its_lost_disk(ana, ben, is_in_row):
+    ana.write_position(45.1) if is_in_row else ana.write_status("on scene")
+    ben.receive_all(ana)
+    ana.send_message("ben", "lost")
+    ana.wipe().receive_all(ben)
+    assert ana.get_cell(ana, LOSS) in ana.state.unacknowledged.values()
+    assert ben.receive_frame(ana, [ana.send_message("ben", "later")])
+    assert ben.take_inbox_entries() == ["reset", "later"]
+
+
+def test_second_lost_disk_is_announced_although_the_first_was(ana, ben):
+    ben.merge_records(ana.send_message("ben", "first disk"))
+    ben.merge_records(ana.wipe().send_message("ben", "second disk"), age_s=1)
+    assert ben.take_inbox_entries() == ["first disk", "reset", "second disk"]
+    ana.receive_all(ben)
+    ben.merge_records(ana.send_message("ben", "before the backup"), age_s=1)
+    snapshot = ana.restart().take_snapshot()
+    ben.merge_records(ana.write_status("on scene"))
+    ana.send_message("ben", "lost")
+    ben.take_events()
+    ana.restart(snapshot).receive_all(ben)
+    assert ben.receive_frame(ana, [ana.send_message("ben", "later")])
+    assert ben.take_inbox_entries() == ["reset", "later"]

@@ -2,11 +2,13 @@
 
 import random
 
+import msgspec
 import pytest
 
 from cellmesh.protocol.core.records import FORK, LOSS, Receipt
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.values import RING_SIZE, MessageId
+from cellmesh.storage.conversion.dropped_messages import SentText
 from tests.support.old_disks import (
     Core,
     create_format_1_values,
@@ -262,3 +264,56 @@ def test_receipts_cover_runs_of_deliveries_and_no_missing_message(create_values)
     ben = Core("ben", values, [(1, number) for number in (1, 2, 3, 5, 6, 7)])
     receipts = ben.state.unacknowledged.values()
     assert [(each.number, each.last_number) for each in receipts] == [(1, 3), (5, 7)]
+
+
+@pytest.mark.parametrize("holder", ["ana", "ridge"])
+def test_last_message_to_a_recipient_is_retained_below_the_ring(create_values, holder):
+    store = Core(holder, create_values({1: ["#crew"] + ["cho"] * (RING_SIZE + 2)})).state.store
+    assert len(store.rings[0]) == RING_SIZE
+    assert Core("ben").merge_records(*store.list_messages(0)) == ["1.1"]
+
+
+def test_old_delivery_is_not_repeated_after_two_rings_of_later_ones(create_values):
+    sessions = {1: ["#all"] + ["ben"] * (2 * RING_SIZE + 4)}
+    links = [(1, index + 1) for index in range(len(sessions[1]))]
+    values = create_values(sessions, dict(links), lambda link: link in links[-RING_SIZE:])
+    ben = Core("ben", values, links)
+    (first,) = Core("cho", create_values({1: ["#all"]})).list_messages()
+    assert ben.boot_entries + ben.merge_records(first) == []
+
+
+def convert_to_format_7(core):
+    """Return the records that 0.5.0 would have, with none retained and no delivery listed."""
+    core.take_entries()
+    records = {"format": msgspec.msgpack.encode(7)}
+    for key, data in core.records.items():
+        if key.startswith("cursors/"):
+            fields = msgspec.msgpack.decode(data)
+            records[key] = msgspec.msgpack.encode([*fields[:3], [], *fields[3:]])
+        elif not key.startswith(("format", "delivered/", "retained/")):
+            records[key] = data
+    return records
+
+
+def test_held_message_that_format_7_skipped_is_delivered_and_no_other(create_values):
+    ben = Core("ben")
+    ben.merge_records(*Core("ana", create_values({1: ["#all"] * 3})).list_messages())
+    upgraded = Core("ben", records=convert_to_format_7(ben), inbox=[(1, 1), (1, 3)])
+    assert upgraded.boot_entries == ["1.2 (late)"]
+    assert upgraded.boot_successor().boot_entries == []
+
+
+def test_sender_rebuilds_the_last_messages_that_an_earlier_conversion_dropped(create_values):
+    names = ["#crew", "ben", "ridge"] + ["cho"] * RING_SIZE
+    first = Core("ana", create_values({1: names}))
+    sent_texts = [
+        SentText(MessageId(0, 1, number), name, format_text((1, number)), name == "ridge")
+        for number, name in enumerate(names, 1)
+    ]
+    store = Core("ana", records=convert_to_format_7(first), sent_texts=sent_texts).state.store
+    messages = store.list_messages(0)
+    assert len(messages) == RING_SIZE + 2
+    assert Core("ben").merge_records(*messages) == ["1.1", "1.2"]
+    for original in first.state.store.list_messages(0):
+        store.add_message(original)
+        assert store.get_record(original.key) == original

@@ -41,10 +41,11 @@ def encode_values(values):
 class Core:
     """One boot of a node's core, without a radio. `inbox` has the links of deliveries from ana."""
 
-    def __init__(self, name, values=None, inbox=(), records=None):
+    def __init__(self, name, values=None, inbox=(), records=None, sent_texts=()):
         events = [MessageDelivered(MessageId(0, *link), "ana", "", "", None) for link in inbox]
         self.name, node = name, NODES[name]
-        self.records = dict(convert_records(records or encode_values(values or {}), events, node))
+        records = records or encode_values(values or {})
+        self.records = dict(convert_records(records, events, node, sent_texts))
         boot = BootContext(node, self.records, random.Random(str(self.records)), 1.8e9, {})
         self._context = NodeContext(boot)
         self.state = NodeState(self._context, MessageBodies(node.private_key), CATCH_UP_US)

@@ -9,10 +9,14 @@ import bisect
 import secrets
 import time
 from functools import partial
+from typing import TYPE_CHECKING
 
 from cellmesh.client.model import MIN_UNIQUE_CURSOR
 from cellmesh.errors import InputError
 from cellmesh.storage.store import Store
+
+if TYPE_CHECKING:
+    from cellmesh.live.node_store import NodeStore
 
 # The year 2112. It leaves 2**27 random steps below 2**53, JavaScript's limit for exact integers.
 MAX_CLOCK_CURSOR = 2**52
@@ -30,14 +34,18 @@ def allocate_cursor(previous_cursor: int) -> int:
     return min_cursor + secrets.randbelow(MAX_RANDOM_STEP)
 
 
-def count_read_entries(store: Store, after_cursor: int, after_received_at: float | None) -> int:
+def count_read_entries(
+    store: "NodeStore", after_cursor: int, after_received_at: float | None
+) -> int:
     """Return the number of entries up to `after_cursor`, or refuse a cursor that `store` lacks.
 
     A value below `MIN_UNIQUE_CURSOR` is an ordinal, which earlier releases issued as the cursor.
+    If another disk may have issued it, only `after_received_at` identifies the entry.
     """
     size = store.get_inbox_size()
     if after_cursor < MIN_UNIQUE_CURSOR:
-        count, is_known = after_cursor, after_cursor <= size
+        is_identified = after_received_at is not None or store.has_issued_ordinal(after_cursor)
+        count, is_known = after_cursor, after_cursor <= size and is_identified
     else:
         ordinals = range(1, size + 1)
         count = bisect.bisect(ordinals, after_cursor, key=partial(read_cursor, store))

@@ -20,10 +20,12 @@ from cellmesh.live.cursors import allocate_cursor, read_cursor
 from cellmesh.live.inbox_checkpoint import InboxCheckpoint
 from cellmesh.live.legacy_watermark import Watermark, create_watermark, read_watermark
 from cellmesh.live.messages import WriteId
+from cellmesh.live.views import parse_message_id
 from cellmesh.protocol.core.node_state import RECORD_FORMAT_KEY
 from cellmesh.protocol.effects import StoreRecord
 from cellmesh.protocol.provisioning import Provisioning
 from cellmesh.storage.conversion import convert_records
+from cellmesh.storage.conversion.dropped_messages import SentText
 from cellmesh.storage.files import PRIVATE_FILE_MODE
 from cellmesh.storage.sqlite import SqliteStore
 from cellmesh.storage.store import InboxEvent, Store
@@ -60,6 +62,14 @@ def mark_restored(store_directory: Path) -> None:
 
 def _is_unconfirmed_broadcast(message: SentMessage) -> bool:
     return message.recipient.startswith("#") and message.confirmation is None
+
+
+def _iterate_sent_texts(records: dict[str, bytes]) -> Iterator[SentText]:
+    for key, value in records.items():
+        if key.startswith(_SENT_PREFIX):
+            sent = msgspec.json.decode(value, type=SentMessage)
+            message_id = parse_message_id(sent.message_id)
+            yield SentText(message_id, sent.recipient, sent.text, sent.state == "delivered")
 
 
 def _is_record_format_1(records: dict[str, bytes]) -> bool:
@@ -182,6 +192,14 @@ class NodeStore(SqliteStore):
     def read_newest_cursor(self) -> int:
         return read_cursor(self, self.get_inbox_size())
 
+    def has_issued_ordinal(self, ordinal: int) -> bool:
+        """Return whether this disk, and no replaced one, has issued `ordinal` as a cursor."""
+        settings = self.settings
+        return ordinal == 0 or (
+            settings.max_reused_cursor < ordinal <= (settings.max_sequential_cursor or 0)
+            and (settings.restored_cursor is None or ordinal <= settings.restored_cursor)
+        )
+
     def get_recovered_cells(self) -> tuple[str, ...]:
         return tuple(self._cell_mirror.recovered_cells)
 
@@ -288,7 +306,8 @@ class NodeStore(SqliteStore):
         if self._provisioning is None:
             return records
         old = {key: value for key, value in records.items() if not key.startswith(_API_PREFIX)}
-        new = convert_records(old, self._iterate_inbox_events(), self._provisioning)
+        sent_texts = _iterate_sent_texts(records)
+        new = convert_records(old, self._iterate_inbox_events(), self._provisioning, sent_texts)
         changed_keys = {key for key, _ in old.items() ^ new.items()}
         self.write([StoreRecord(key, new.get(key)) for key in sorted(changed_keys)])
         return {key: value for key, value in records.items() if key not in old} | dict(new)

@@ -171,17 +171,14 @@ class RecordStore:
     def add_message(self, message: Message) -> Message | None:
         """Return the merged message if it changes the ring, which may then have excess messages."""
         ring = self.rings.setdefault(message.owner, {})
-        if message.link not in ring and (retained := self.get_record(message.key)) is not None:
-            assert isinstance(retained, Message)
-            message = retained._replace(stamp=max(retained.stamp, message.stamp))
-        if (old := ring.get(message.link)) is not None:
+        if isinstance(old := self.get_record(message.key), Message):
             fuller = old if message.body is None else message
             message = fuller._replace(stamp=max(old.stamp, message.stamp))
             if message.order <= old.order:
                 return None
         self._release_retained_message(message)
+        self.changes.append((ring.get(message.link), message))
         ring[message.link] = message
-        self.changes.append((old, message))
         subject = None if message.body is None else message.id
         self._context.store_record(_get_store_key(MESSAGE_KEY_PREFIX, message), message, subject)
         return message

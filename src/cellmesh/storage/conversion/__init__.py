@@ -1,13 +1,18 @@
 """Converts the node records of formats 1 to 7 to the present one. See journal/conversion.md."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 import msgspec
 
 from cellmesh.protocol.access.duty import BALANCE_KEY
+from cellmesh.protocol.core.delivered import build_delivered_records
 from cellmesh.protocol.core.node_state import RECORD_FORMAT_KEY, RECORD_FORMAT_VERSION
+from cellmesh.protocol.effects import MessageDelivered
 from cellmesh.protocol.provisioning import Provisioning
+from cellmesh.protocol.values import MessageId
 from cellmesh.storage.conversion.cells import convert_cells
+from cellmesh.storage.conversion.cursors import remove_delivered_links
+from cellmesh.storage.conversion.dropped_messages import SentText, rebuild_dropped_messages
 from cellmesh.storage.conversion.kinds import LAST_FORMAT_WITHOUT_EMERGENCY, renumber_cell_kinds
 from cellmesh.storage.conversion.mail import convert_mail
 from cellmesh.storage.conversion.old_records import OldRecords
@@ -21,9 +26,12 @@ STEPS_FROM_FORMAT_7: tuple[Callable[[dict[str, bytes], Provisioning], dict[str, 
 
 
 def convert_records(
-    records: Mapping[str, bytes], inbox: Iterable[InboxEvent], provisioning: Provisioning
+    records: Mapping[str, bytes],
+    inbox: Iterable[InboxEvent],
+    provisioning: Provisioning,
+    sent_texts: Iterable[SentText] = (),
 ) -> Mapping[str, bytes]:
-    """Return the records that replace all of `records`. Only an old format iterates `inbox`."""
+    """Return the records that replace all of `records`. Only an old format reads the iterables."""
     try:
         version = OldRecords(records).get_value(RECORD_FORMAT_KEY, int, RECORD_FORMAT_VERSION)
         if version == RECORD_FORMAT_VERSION:
@@ -32,7 +40,10 @@ def convert_records(
             raise StoreError(
                 f"record_format_version={version}; this release reads 1 to {RECORD_FORMAT_VERSION}"
             )
-        converted = _convert_to_format_7(records, version, inbox, provisioning)
+        inbox_ids = [each.message_id for each in inbox if isinstance(each, MessageDelivered)]
+        converted = _convert_to_format_7(records, version, inbox_ids, provisioning)
+        converted |= _encode_values(build_delivered_records(inbox_ids))
+        converted |= _encode_values(rebuild_dropped_messages(converted, sent_texts, provisioning))
         for convert_step in STEPS_FROM_FORMAT_7:
             converted = convert_step(converted, provisioning)
     except ValueError as error:
@@ -43,17 +54,22 @@ def convert_records(
 def _convert_to_format_7(
     records: Mapping[str, bytes],
     version: int,
-    inbox: Iterable[InboxEvent],
+    inbox_ids: Sequence[MessageId],
     provisioning: Provisioning,
 ) -> dict[str, bytes]:
+    """The cursors already get the form of format 8."""
     if version == LAST_FORMAT_OF_0_5:
-        return dict(records)
+        return remove_delivered_links(records)
     if version == LAST_FORMAT_WITHOUT_EMERGENCY:
-        return renumber_cell_kinds(records)
+        return remove_delivered_links(renumber_cell_kinds(records))
     old = OldRecords(records)
     values = {
         **convert_cells(old, version, provisioning.member.address),
-        **convert_mail(old, version, inbox, provisioning),
+        **convert_mail(old, version, inbox_ids, provisioning),
     }
     kept_records = {BALANCE_KEY: records[BALANCE_KEY]} if BALANCE_KEY in records else {}
-    return kept_records | {key: msgspec.msgpack.encode(value) for key, value in values.items()}
+    return kept_records | _encode_values(values)
+
+
+def _encode_values(values: Mapping[str, object]) -> dict[str, bytes]:
+    return {key: msgspec.msgpack.encode(value) for key, value in values.items()}

@@ -47,16 +47,16 @@ def convert_mail(
                 and each.link not in delivered
             )
         ]
-        values |= {_format_key(MESSAGE_KEY_PREFIX, each): each for each in messages}
+        values |= {format_key(MESSAGE_KEY_PREFIX, each): each for each in messages}
         retained = _list_retained_messages(ring.messages, messages)
-        values |= {_format_key(RETAINED_KEY_PREFIX, each): each for each in retained}
+        values |= {format_key(RETAINED_KEY_PREFIX, each): each for each in retained}
         receipts = [_create_receipt(ring, each) for each in ring.messages if each.id in receipt_ids]
         # Other holders of a receipt drop it if they lack the message, which names the recipient.
         own_receipts = _list_own_receipts(ring, delivered, member.address)[-RING_SIZE:]
         pending_receipts += own_receipts
         held_receipts = {each.key: each for each in (*receipts, *own_receipts)}
         kept_receipts = sorted(held_receipts.values(), key=lambda each: each.rank)[-RING_SIZE:]
-        values |= {_format_key(RECEIPT_KEY_PREFIX, each): each for each in kept_receipts}
+        values |= {format_key(RECEIPT_KEY_PREFIX, each): each for each in kept_receipts}
         if sender == member.address:
             states |= {each[1:3]: WriteState.DELIVERED for each in receipts if each[1:3] in states}
             values |= _convert_outbox(ring, messages, states)
@@ -67,7 +67,7 @@ def convert_mail(
     return values | {PENDING_RECEIPTS_KEY: pending_receipts}
 
 
-def _format_key(prefix: str, record: Message | Receipt) -> str:
+def format_key(prefix: str, record: Message | Receipt) -> str:
     return f"{prefix}{record.owner}/{record.session_id}/{record.number}"
 
 

@@ -1,0 +1,39 @@
+"""What travels with a message, because its readers could not fetch it in time."""
+
+from cellmesh.protocol.core.recipients import FIRST_NAME_CODE, is_direct
+from cellmesh.protocol.core.records import FORK, LOSS, Cell, Message, Record
+from cellmesh.protocol.core.store import RecordStore
+
+MAX_PREDECESSOR_COUNT = 8  # Each attached header adds about 8 bytes to every send.
+
+
+def list_message_attachments(store: RecordStore, message: Message) -> tuple[Record, ...]:
+    return *_list_loss_notices(store, message), *_list_unsealed_headers(store, message)
+
+
+def _list_loss_notices(store: RecordStore, message: Message) -> list[Cell]:
+    """A reader's first message of a boot may overtake those of a lost disk without a sign of it."""
+    if message.session_id in dict(message.links):
+        return []
+    fork, loss = (store.cells[kind][message.owner] for kind in (FORK, LOSS))
+    notices = (fork,) if fork and loss and loss.stamp < fork.stamp else (fork, loss)
+    return [each for each in notices if each and min(each.stamp, message.stamp) >= 0]
+
+
+def _list_unsealed_headers(store: RecordStore, message: Message) -> list[Message]:
+    """Return the predecessors that wait for a walk-in's key, oldest first. No node pushes those.
+
+    A channel's readers wait for each direct message since the last channel message.
+    """
+    if message.body is None or is_direct(message.recipient):
+        return []
+    ring, headers = store.rings.get(message.owner, {}), list[Message]()
+    link = next(iter(message.links), None)
+    for _ in range(MAX_PREDECESSOR_COUNT):
+        if link not in ring or not is_direct((previous := ring[link]).recipient):
+            break
+        if previous.body is None and previous.recipient >= FIRST_NAME_CODE:
+            headers.append(previous)
+        skipped = (previous.session_id, previous.number - 1)
+        link = skipped if previous.skip_count else next(iter(previous.links), None)
+    return headers[::-1]

@@ -1,0 +1,117 @@
+"""Each held message that is for a reader, and readable, is in its inbox exactly once."""
+
+import pytest
+
+from cellmesh.protocol.core.records import MEMBER
+from cellmesh.protocol.signatures import derive_administrator_key
+from cellmesh.protocol.roster_interface import RosterChange
+from cellmesh.protocol.values import RING_SIZE
+
+GAP_TIMEOUT_S = 480
+
+
+@pytest.fixture
+def change_roster(provisionings, network):
+    private_keys = [each.private_key for each in provisionings.values()]
+    key = derive_administrator_key(network.key, private_keys)
+
+    def change(signer, subject, **fields):
+        signer.state.change_roster(RosterChange(key, subject.address, **fields), signer.now_us)
+        return signer.take_inbox_entries()
+
+    return change
+
+
+def fill_ring(sender, recipient):
+    return [sender.send_acknowledged_message(recipient, "filler") for _ in range(RING_SIZE)]
+
+
+def test_retained_message_is_delivered_when_its_senders_key_arrives(ben, cho, dee):
+    dee.state.note_held_elsewhere(identity := dee.get_cell(dee, MEMBER))
+    retained = dee.send_acknowledged_message("ben", "return to base")
+    assert ben.deliver_records(*fill_ring(dee, "#crew")[-1:], retained) == ["gap 1-1"]
+    assert ben.deliver_records(identity) == ["return to base (late)"]
+    assert ben.restart().deliver_records(retained) == []
+
+
+@pytest.mark.parametrize("has_predecessor", [True, False])
+def test_joined_channel_brings_its_retained_message(ana, cho, change_roster, has_predecessor):
+    messages = [ana.send_acknowledged_message("#crew", text) for text in ("first", "staging")]
+    cho.merge_records(*messages[not has_predecessor :], *fill_ring(ana, "ben"))
+    assert change_roster(cho, cho, channels=("#all", "#crew")) == ["staging (late)"]
+    assert cho.restart().take_inbox_entries() == []
+
+
+def test_message_that_turns_up_below_the_ring_is_delivered_once(ana, ben):
+    missed = ana.send_acknowledged_message("#all", "missed")
+    assert ben.deliver_records(*fill_ring(ana, "#all"))[0] == "gap 0-1"
+    assert ben.deliver_records(missed, missed) == ["missed (late)"]
+    assert ben.state.store.get_record(missed.key) is None
+
+
+def test_old_message_that_a_restored_sender_raises_is_not_repeated(ana, ben, change_roster):
+    change_roster(ben, ben, name="Engine 7")
+    first = ana.send_message("#all", "evacuate now")
+    snapshot = ana.take_snapshot()
+    ana.state.note_held_elsewhere(first)
+    later = [each for _ in range(3) for each in fill_ring(ana.restart(), "#all")]
+    assert len(ben.deliver_records(first, *later)) == 1 + len(later)
+    ana.restart(snapshot).merge_records(later[-1])
+    raised = ana.state.store.get_record(first.key)
+    assert raised.rank > later[-1].rank
+    assert ben.restart().deliver_records(raised) == []
+
+
+@pytest.mark.parametrize("is_restored", [False, True], ids=["wipe", "restore"])
+def test_message_of_another_disk_does_not_displace_a_retained_one(ana, ben, ridge, is_restored):
+    first = ana.send_message("ben", "first")
+    snapshot = ana.take_snapshot() if is_restored else {}
+    ana.state.note_held_elsewhere(first)
+    second = ana.restart().send_acknowledged_message("ben", "second")
+    ridge.merge_records(first, second, *fill_ring(ana, "cho"))
+    assert ben.deliver_records(first) == ["first"]
+    if not ana.restart(snapshot).state.store.get_record(first.key):
+        ana.send_message("ben", "third")
+    ana.receive_all(ridge)
+    ridge.receive_all(ana)
+    ben.receive_all(ridge)
+    assert "second" in (each.split()[0] for each in ben.take_inbox_entries())
+
+
+def test_gap_notice_discards_no_number_that_a_restored_sender_reuses(ana, ben, ridge):
+    common = ana.send_message("#all", "common")
+    snapshot = ana.take_snapshot()
+    ben.deliver_records(common, *(ana.send_message("#all", text) for text in "ab"))
+    ana.restart(snapshot)
+    *missed, last = (ana.send_message("#all", text) for text in "cdefg")
+    ben.merge_records(last)
+    assert "gap 0-5" in ben.wait_with_relay(ridge, GAP_TIMEOUT_S)
+    assert ben.deliver_records(*missed) == [f"{text} (late)" for text in "cdef"]
+
+
+def test_gap_in_one_session_covers_no_message_of_a_lost_disk(ana, ben, ridge):
+    common = ana.send_message("#all", "common")
+    snapshot = ana.take_snapshot()
+    lost = [ana.send_message(name, name) for name in ("ben", "#all", "#crew")]
+    ana.restart(snapshot)
+    second, _, fourth = (ana.send_message("#all", text) for text in "234")
+    ben.merge_records(common, second, fourth)
+    assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S) == ["common", "2", "gap 3-3", "4"]
+    assert ben.deliver_records(*lost[1:]) == []
+    entries = [each.split()[0] for each in ben.deliver_records(lost[0])]
+    assert entries == ["reset", "ben", "#all", "#crew"]
+
+
+def test_revoked_senders_undelivered_messages_get_one_gap_notice_each(ana, ben, change_roster):
+    messages = [ana.send_message("#all", text) for text in "abcde"]
+    other = ana.send_message("cho", "f")
+    assert ben.deliver_records(messages[0], *messages[2:4]) == ["a"]
+    assert change_roster(ben, ana, revoked=(ana.address,)) == ["gap 2-4"]
+    assert ben.restart().deliver_records(*messages, other) == ["gap 5-5"]
+    assert ben.restart().take_inbox_entries() == []
+
+
+def test_reader_that_knew_no_message_of_a_revoked_sender_gets_a_gap_notice(ana, ben, change_roster):
+    messages = [ana.restart().send_message("ben", text) for text in "ab"]
+    assert change_roster(ben, ana, revoked=(ana.address,)) == []
+    assert ben.deliver_records(*reversed(messages)) == ["gap 0-2"]
