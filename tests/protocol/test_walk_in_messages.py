@@ -105,3 +105,19 @@ def test_mistyped_name_is_reported_once_every_walk_in_is_identified(
         if is_identified:
             ana.receive_all(dee)
     assert ana.take_events(RecipientUnknown) == [RecipientUnknown(message.id)] * is_identified
+
+
+@pytest.mark.parametrize("text", ["MAYDAY", "MAYDAY 7Qz " * 15])
+def test_call_after_messages_to_an_unknown_walk_in_survives_its_sender(start_mesh, text):
+    mesh = start_mesh(["ana", "ben"], ["dee", "eve"])
+    mesh.apply_action("crash", ["ben"])
+    mesh.get_node("ana")._state._may_lack_walk_in = lambda now_us: True
+    for name in ("dee", "eve"):
+        mesh.send_message("ana", name, "Where are you?")
+    call = mesh.send_message("ana", "#all", text, urgent=True)
+    mesh.wait_until(lambda: mesh.get_message_state(call) is WriteState.ACKNOWLEDGED, 60)
+    mesh.apply_action("crash", ["ana"])
+    mesh.apply_action("start", ["ben"])
+    mesh.wait_until(lambda: mesh.read_inbox("ben"), 120)
+    assert read_texts(mesh, "ben") == [text]
+    assert len(mesh.read_inbox("ben")) == 1

@@ -17,6 +17,7 @@ from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.values import RING_SIZE
 
 REVIEW_INTERVAL_US = 10 * SECOND_US
+MAX_BACKLOG_TIMEOUT_COUNT = 3
 IDENTITY_NUMBERS = (0,)  # No message has it. It requests a walk-in sender's name and key.
 
 
@@ -253,7 +254,10 @@ class GapPolicy:
         # In a large mesh some node is always in prospect, so the extension has a limit.
         delay_us = max(0, presence.catch_up_us - timeout_us)  # A node that returns has a backlog.
         returns = ((each, time_us + delay_us) for each, time_us in presence.returned_us.items())
-        signs = chain(returns, self._repaired_us.items())
+        # A sender that is heard has reported the loss, and a backlog may last for an hour.
+        limit_us = since_us + MAX_BACKLOG_TIMEOUT_COUNT * timeout_us if is_sender_heard else NEVER_US
+        repairs = ((each, min(time_us, limit_us)) for each, time_us in self._repaired_us.items())
+        signs = chain(returns, repairs)
         prospect_us = max((time_us for address, time_us in signs if address != sender), default=0)
         # Half a timeout, so that the usual intervals between evidence extend no wait.
         prospect_us = max(prospect_us, self._first_evidence_us.get(sender, 0) - timeout_us // 2)

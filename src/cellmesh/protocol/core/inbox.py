@@ -165,6 +165,10 @@ class Inbox:
         else:
             self.blocked_messages.pop(sender, None)
 
+    def has_blocked_call(self, sender: int) -> bool:
+        blocked = self.blocked_messages.get(sender, ())
+        return any(each.is_urgent and self.is_addressed(each) for each in blocked)
+
     def can_deliver(self, message: Message) -> bool:
         """Return whether `message` is for this reader, is readable, and is not in the inbox."""
         return (

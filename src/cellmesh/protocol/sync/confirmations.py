@@ -2,7 +2,7 @@
 
 A recipient reports its own until a turn has it, and once any that it overhears and no turn has.
 A relay passes new members on. Whatever that loses, a relay or the message's sender requests again,
-ever more rarely, and only while a missing recipient is alive or some node has just returned.
+ever more rarely, and only while a missing recipient was recently heard or some node has returned.
 See journal/urgent-and-confirmations.md.
 """
 
@@ -258,9 +258,11 @@ class ConfirmationExchange:
             if not self._draw_request(key, now_us):
                 continue
             missing_mask = self._sets.compute_missing_mask(key) & ~self._own_bit
-            live_mask = create_mask(filter(self._state.is_live, list_addresses(missing_mask)))
+            # One that has shut down may have confirmed just before.
+            heard_us, since_us = presence.heard_us, now_us - GONE_TIMEOUT_US
+            live_mask = create_mask(x for x in list_addresses(missing_mask) if heard_us[x] > since_us)
             # A node that has returned may hold the confirmation of one that has died since.
-            has_return = max(presence.returned_us.values(), default=0) > now_us - GONE_TIMEOUT_US
+            has_return = max(presence.returned_us.values(), default=0) > since_us
             item = Confirmations(key, (1 << MAX_NODE_COUNT) - 1 & ~self._sets.masks[key], True)
             if self._add_blocks(body, item, (live_mask, missing_mask * has_return), reserved_bits):
                 return True

@@ -2,14 +2,17 @@
 
 An item's exposure counts 1 for each of the relay's own sends, and the sender's nearness for each
 overheard one. A pushed item is due until its exposure reaches a limit. An answer is due until it
-has had as much exposure as the request demanded.
+has had as much exposure as the request demanded. Answers that an urgent message waits for go first.
 """
 
 import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from cellmesh.protocol.access.slots import SlotGrid
+from cellmesh.protocol.context import DISTANT_PAST_US
+from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import Key, Message, Receipt, Record, is_urgent
 from cellmesh.protocol.sync.bulletins import is_bulletin
 from cellmesh.protocol.sync.record_spread import RecordSpread
@@ -63,6 +66,14 @@ class QueuedItem:
         return self.is_sent and self.demand <= 0 and not self.is_lost
 
 
+class _UrgentMessage(NamedTuple):
+    """A sender's newest one. Its readers show it only after the earlier messages."""
+
+    rank: tuple[int, ...]
+    sent_us: int  # A lower bound.
+    noted_us: int  # When it was last new to this relay, or to a reader.
+
+
 class GossipQueue:
     def __init__(self, address: int, grid: SlotGrid) -> None:
         self._address = address
@@ -71,6 +82,7 @@ class GossipQueue:
         self._ageing_us = grid.spread_us
         self._retry_timeout_us = max(FRESH_ROUNDS * grid.round_us, 4 * grid.turn_interval_us)
         self._items: dict[Key, QueuedItem] = {}  # In the order of their last send, or arrival.
+        self._urgent_messages: dict[int, _UrgentMessage] = {}  # By sender.
         self._retry_count = 0
         self._load = 0.0  # The share of this relay's turns that messages take.
         self._are_turns_limited = grid.are_turns_limited  # Then a window takes a turn's airtime.
@@ -94,6 +106,7 @@ class GossipQueue:
     def push_record(
         self, record: Record, limit: float, created_us: int, now_us: int, has_priority: bool = False
     ) -> QueuedItem:
+        self._note_urgent_message(record, created_us, now_us)
         self._items.pop(record.key, None)
         self._items[record.key] = item = QueuedItem(
             record,
@@ -107,6 +120,7 @@ class GossipQueue:
         return item
 
     def request_record(self, record: Record, demand: float, now_us: int) -> None:
+        self._note_urgent_message(record, DISTANT_PAST_US, now_us)
         item = self._items.setdefault(record.key, QueuedItem(record, now_us))
         item.demand = max(item.demand, demand)
         item.is_urgent |= is_urgent(record)
@@ -228,8 +242,23 @@ class GossipQueue:
                 -item.missing_exposure,
             )
         )
-        other_items.sort(key=lambda item: item.is_repeat)
+        other_items.sort(key=lambda item: (item.is_repeat, self._get_priority(item.record, now_us)))
         return sort_messages(_interleave_owners(fresh_items)), sort_messages(other_items)
+
+    def _note_urgent_message(self, record: Record, sent_us: int, now_us: int) -> None:
+        if isinstance(record, Message) and record.is_urgent:
+            noted = _UrgentMessage(record.rank, sent_us, now_us)
+            newest = max(noted, self._urgent_messages.get(record.owner, noted))
+            self._urgent_messages[record.owner] = newest._replace(noted_us=now_us)
+
+    def _get_priority(self, record: Record, now_us: int) -> tuple[int, int]:
+        """Lowest first: what recent urgent messages wait for, oldest first, then what others do."""
+        urgent, since_us = self._urgent_messages.get(record.owner), now_us - GONE_TIMEOUT_US
+        if not (urgent and isinstance(record, Message) and record.rank <= urgent.rank):
+            return 2, 0
+        if urgent.sent_us > since_us:
+            return 0, urgent.sent_us
+        return (1, -urgent.rank[0]) if urgent.noted_us > since_us else (2, 0)
 
     def _is_lacked_by_peer(self, item: QueuedItem) -> bool:
         return item.retry_count > 0 and bool(self.peers - item.holders)

@@ -4,6 +4,7 @@ from itertools import chain
 
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.core.clock import MILLISECOND_US
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import SHUTDOWN_NOTICE_US
 from cellmesh.protocol.core.recipients import get_name_code
@@ -18,8 +19,9 @@ from cellmesh.protocol.core.records import (
 from cellmesh.protocol.sync.acknowledgements import list_acknowledged_records
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.offers import Offers
-from cellmesh.protocol.sync.relay import Relay
+from cellmesh.protocol.sync.relay import MESSAGE_EXPOSURE, Relay
 from cellmesh.protocol.sync.repair import Reception, Repair
+from cellmesh.protocol.sync.summaries import RECENT_AGE_US
 from cellmesh.protocol.sync.uplink import Uplink
 from cellmesh.protocol.wire.frames import Acknowledgement, Fragment, Update
 
@@ -73,6 +75,9 @@ class RecordReceiver:
             is_awaited = not origin.is_turn or self._is_author(origin.sender, record)
             if is_awaited and self._is_covered(record, origin.sender):
                 relay.acknowledgements.add_record(record, demand)
+                is_radio = not self._context.is_repeater
+                if is_new and is_radio and isinstance(record, Message) and record.body is not None:
+                    self._repair.custody.add_message(record)
         if not (is_new or origin.is_turn):
             self._offers.note_repeated_record(record, now_us)
         if demand and not is_new:
@@ -101,6 +106,8 @@ class RecordReceiver:
                 relay.acknowledgements.add_exposure(record, reception.exposure)
 
     def spread_changes(self, now_us: int) -> None:
+        if self._repair.unprompted_records:
+            self._send_unprompted_records(now_us)
         for old, new in self._state.take_changes():
             self._repair.note_change(old, new, now_us)
             if old is not None:
@@ -120,7 +127,17 @@ class RecordReceiver:
         if self.relay is not None:
             self.relay.offer_record(record, demand, now_us)
         else:
-            self._offers.note_lack(record, now_us)
+            age_us = now_us + self._state.clock.offset_us - record.stamp * MILLISECOND_US
+            is_old = isinstance(record, Message) and age_us > RECENT_AGE_US
+            self._offers.note_lack(record, now_us, is_old)
+
+    def _send_unprompted_records(self, now_us: int) -> None:
+        records, self._repair.unprompted_records = self._repair.unprompted_records, []
+        for record in records:
+            if self.relay is None:
+                self._offers.add_record(record, now_us)
+            else:
+                self.relay.queue.push_record(record, MESSAGE_EXPOSURE, now_us, now_us)
 
     def _is_author(self, address: int, record: Record) -> bool:
         """The owner of a receipt is the message's sender, but its author is the recipient."""
@@ -163,4 +180,5 @@ class RecordReceiver:
         is_own_send = reception.is_local and record.owner == reception.origin.sender
         if not (is_own_send or self._needs_repeater(record, reception, now_us)):
             self._uplink.note_echo(record, now_us)
+        self._repair.custody.note_echo(record, reception.origin.sender)
         self._state.note_held_elsewhere(record)

@@ -11,7 +11,8 @@ It cannot stall while each link delivers some frames. Records change only by exa
 solved for. Every topic is summarized again and again, over all its keys. Each hash and filter has
 a new salt, so no false match recurs. A range that is too large gets smaller at each step. A
 difference is dropped unrequested only after its range has changed or matched, and the next summary
-restores it. Answers wait in one FIFO queue, which has a share of the turns (`relay.py`).
+restores it. Answers wait in one FIFO queue, which has a share of the turns (`relay.py`). Only what
+an urgent message waits for overtakes the others, and for a limited time (`queue.py`).
 """
 
 from collections.abc import Callable
@@ -21,14 +22,16 @@ from typing import NamedTuple
 
 from cellmesh.protocol.access.slots import SPREAD_ROUNDS, SlotGrid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
-from cellmesh.protocol.context import NEVER_US, NodeContext
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.core.gaps import IDENTITY_NUMBERS, MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.recipients import list_recipients, map_recipient_names
 from cellmesh.protocol.core.records import MEMBER, Message, Record, is_ring_ahead
 from cellmesh.protocol.core.rows import TICK_US
+from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.provisioning import Member
+from cellmesh.protocol.sync.custody import Custody
 from cellmesh.protocol.sync.index import (
     IndexEntry,
     RecordIndex,
@@ -40,6 +43,7 @@ from cellmesh.protocol.sync.index import (
 )
 from cellmesh.protocol.sync.offers import Offers
 from cellmesh.protocol.sync.summaries import Summarizer, find_settled_bound
+from cellmesh.protocol.sync.undelivered import UndeliveredMessages
 from cellmesh.protocol.values import RING_SIZE
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
@@ -51,6 +55,7 @@ from cellmesh.protocol.wire.frames import (
     Filter,
     FrameOrigin,
     Summary,
+    Update,
 )
 from cellmesh.protocol.wire.repair_codec import FILTER_SIZE_UNIT_BITS, MAX_FILTER_SIZE_BITS
 
@@ -101,12 +106,16 @@ class Repair:
         self._own_topics = state.directory.own_recipients.keys()
         self.index = RecordIndex(state)
         self.summarizer = Summarizer(context, grid, self.index)
+        self.custody = Custody(context, state.store)
         self._differences: dict[int, list[Difference]] = {}  # By topic, newest first.
         self._topics_due_us: dict[int, int] = {}
         self._requests_due_us: dict[int, tuple[int, int]] = {}  # By sender, with the interval.
         self._forwarded_requests: dict[int, MissingMessages] = {}  # Of radios, by sender.
         self._proofs_due_us: dict[int, int] = {}  # By sender: the next offer of all its headers.
+        self._ring_proofs: dict[int, Message] = {}  # By sender: a header for the next turn.
+        self._undelivered = UndeliveredMessages(context, state)
         self._awaited_topics: set[int] = set()  # Those of this node's last requests.
+        self.unprompted_records: list[Record] = []  # To be sent, although no filter lacks them.
         self.is_relay = False
         self.returned_us = 0  # When this node last heard a turn after a long time without one.
         self.has_progress = False  # A request has had an answer.
@@ -127,6 +136,8 @@ class Repair:
         for sender in self._state.store.rings if is_new_relay else ():
             if self._state.list_missing_messages(sender, True):
                 self._requests_due_us.setdefault(sender, (now_us, self._grid.turn_interval_us))
+        if self._offers.relay_count < MAX_SPARSE_COUNT:  # Among more relays, one has kept them.
+            self.unprompted_records += self._undelivered.take_due_messages(now_us)
 
     def get_due_us(self, is_mail_only: bool = False) -> int:
         """Return when the next request is due."""
@@ -139,6 +150,8 @@ class Repair:
     def receive_summary(self, item: Summary, reception: Reception, now_us: int) -> None:
         if self.is_relay:
             self.summarizer.note_heard_summary(item, reception.exposure, now_us)
+        else:
+            self.unprompted_records += self.custody.take_messages(reception.origin.sender)
         range_count = len(item.bounds) - 1
         # A relay finds all its differences in the topic of all records.
         shared_topics = (ALL_TOPIC if self.is_relay else CELLS_TOPIC, *ROW_TOPICS)
@@ -205,10 +218,11 @@ class Repair:
             missing = newest._replace(number=max(lacked_numbers), body=None)
             if not origin.is_turn or is_ring_ahead(newest, missing):  # A relay gets the whole ring.
                 self.offer_ring_proof(missing, demand, now_us)
-        # The same numbers may be on another branch, which a lost disk has made.
-        if not origin.is_turn and (
-            lacked_numbers or state.list_missing_messages(item.sender, True)
-        ):
+        if origin.is_turn:  # A relay requests the holes of its inbox, which has no own messages.
+            is_forwarded = bool(lacked_numbers) and item.sender == self._context.address
+        else:  # The same numbers may be on another branch, which a lost disk has made.
+            is_forwarded = bool(lacked_numbers or state.list_missing_messages(item.sender, True))
+        if is_forwarded:
             self._forwarded_requests[item.sender] = item
 
     def offer_ring_proof(self, message: Message, demand: float, now_us: int) -> None:
@@ -216,6 +230,8 @@ class Repair:
         ring = sorted(self._state.store.rings[message.owner].values(), key=lambda each: each.rank)
         if is_ring_ahead(ring[-1], message):
             ring = ring[-1:]
+            if self.is_relay:  # As an answer it goes last, and its readers can show none before it.
+                self._ring_proofs[message.owner] = ring[0]._replace(body=None)
         elif ring[0].stamp < 0:
             return  # Relays keep requesting what converted links name; readers have a timeout.
         elif len(ring) < RING_SIZE or (
@@ -238,13 +254,17 @@ class Repair:
         """Add the requests that are due and fit, those for mail first."""
         if now_us < self.held_until_us:
             return
+        for sender, header in list(self._ring_proofs.items()) if body.origin.is_turn else ():
+            if body.add_item(Update(header, DISTANT_PAST_US), Purpose.REPAIR, reserved_bits):
+                del self._ring_proofs[sender]
         item_count = len(body.items)
         for sender, item in list(self._forwarded_requests.items()):
             if not self.is_relay or body.add_item(item, None, reserved_bits):
                 del self._forwarded_requests[sender]
-        for sender in sorted(self._requests_due_us, key=self._requests_due_us.__getitem__):
-            if self._requests_due_us[sender][0] <= now_us:
-                self._add_message_request(body, sender, reserved_bits, now_us)
+        senders = sorted(self._requests_due_us, key=self._requests_due_us.__getitem__)
+        senders = [each for each in senders if self._requests_due_us[each][0] <= now_us]
+        for sender in sorted(senders, key=self._state.has_blocked_call, reverse=True):
+            self._add_message_request(body, sender, reserved_bits, now_us)
         due_us = self._topics_due_us
         # A topic that has waited for a lap goes first, so that mail cannot starve it.
         for topic in sorted(due_us, key=lambda each: due_us[each] + (each < 0) * self._grid.lap_us):

@@ -265,9 +265,10 @@ class FrameBody:
         item_type = type(item.content if isinstance(item, Update) else item)
         previous = self.items[-1] if self.items else None
         for record in item.attachments if isinstance(item, Update) else ():
-            previous = Update(record, DISTANT_PAST_US)
+            attachment = Update(record, DISTANT_PAST_US)
             _write_type(writer, type(record))
-            _write_update(writer, self._network, previous, origin, None)
+            _write_update(writer, self._network, attachment, origin, previous)
+            previous = attachment
         _write_type(writer, item_type)
         match item:
             case Rows():

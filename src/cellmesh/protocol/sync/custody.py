@@ -1,0 +1,45 @@
+"""The messages of which a radio may hold the only copy besides their sender's.
+
+A radio that relays acknowledges messages. Once it no longer relays, it compares only its own topics,
+and a relay finds its other records by a random sweep. So it offers the last message of each session
+that no third node was heard with, once. Relays and readers then request the earlier ones.
+"""
+
+from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.core.records import Key, Message, Record
+from cellmesh.protocol.core.store import RecordStore
+from cellmesh.protocol.values import MessageId
+
+CUSTODY_KEY = "custody"
+MAX_SESSION_COUNT = 32  # A handover then takes about two minutes of windows at most.
+
+
+class Custody:
+    def __init__(self, context: NodeContext, store: RecordStore) -> None:
+        self._context = context
+        self._store = store
+        stored_ids = context.load_record(CUSTODY_KEY, (), list[MessageId])
+        self._ids: dict[Key, Key] = {each[:2]: each for each in stored_ids}  # By session.
+
+    def add_message(self, message: Message) -> None:
+        """The record joins the sync of `message`."""
+        session = message.key[:2]
+        self._ids[session] = max(message.key, self._ids.pop(session, message.key))
+        if len(self._ids) > MAX_SESSION_COUNT:
+            del self._ids[next(iter(self._ids))]
+        self._store_ids()
+
+    def note_echo(self, record: Record, relay: int) -> None:
+        if relay != record.owner and self._ids.get(record.key[:2]) == record.key:
+            del self._ids[record.key[:2]]
+            self._store_ids()
+
+    def take_messages(self, relay: int) -> list[Record]:
+        """Return what to offer to `relay`, which has all its own messages."""
+        keys = [self._ids.pop(each) for each in list(self._ids) if each[0] != relay]
+        if keys:
+            self._store_ids()
+        return list(filter(None, map(self._store.get_record, keys)))
+
+    def _store_ids(self) -> None:
+        self._context.defer_record(CUSTODY_KEY, list(self._ids.values()))
