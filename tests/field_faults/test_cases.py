@@ -72,21 +72,18 @@ def test_later_status_wins_across_the_owners_lost_disk(start_case, name):
     assert (result.violations, result.summary["unordered_after_disk_loss_count"]) == ([], 0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A sender that adopted its cells reports no loss."
-)
 @pytest.mark.parametrize(
     ("name", "late_entries"),
     [
-        ("wiped_sender_reorder", [HistoryReset, ("go to the ridge", None)]),
+        ("wiped_sender_reorder", [("go to the ridge", None)]),
         ("wiped_sender_silent_loss", []),
     ],
 )
-def test_reader_is_told_of_a_reset_once_a_lost_message_turns_up(start_case, name, late_entries):
-    """The reader knew no earlier message, and no node on the new one's path holds any."""
+def test_reader_is_told_of_a_reset_before_the_overtaking_message(start_case, name, late_entries):
+    """The reader knew no earlier message, and the sender has recovered only its cells."""
     mesh = start_case(name)
     assert mesh.finish().violations == []
-    assert describe_inbox(mesh) == [("leave the ridge", False), *late_entries]
+    assert describe_inbox(mesh) == [HistoryReset, ("leave the ridge", False), *late_entries]
 
 
 def test_gap_notice_on_a_marginal_link_discards_no_message(tmp_path):

@@ -3,8 +3,8 @@
 import pytest
 
 from cellmesh.protocol.core.records import MEMBER
-from cellmesh.protocol.signatures import derive_administrator_key
 from cellmesh.protocol.roster_interface import RosterChange
+from cellmesh.protocol.signatures import derive_administrator_key
 from cellmesh.protocol.values import RING_SIZE
 
 GAP_TIMEOUT_S = 480

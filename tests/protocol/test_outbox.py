@@ -3,7 +3,12 @@
 import pytest
 
 from cellmesh.protocol.core.records import MEMBER
-from cellmesh.protocol.effects import MessageAcknowledged, MessageConfirmed, MessageExpired, ReceiptReceived
+from cellmesh.protocol.effects import (
+    MessageAcknowledged,
+    MessageConfirmed,
+    MessageExpired,
+    ReceiptReceived,
+)
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.values import RING_SIZE, WriteRefusedError
 

@@ -243,3 +243,22 @@ def test_second_lost_disk_is_announced_although_the_first_was(ana, ben):
     ana.restart(snapshot).receive_all(ben)
     assert ben.receive_frame(ana, [ana.send_message("ben", "later")])
     assert ben.take_inbox_entries() == ["reset", "later"]
+
+
+def test_sender_that_learns_of_its_loss_after_a_send_announces_it_at_once(ana, ben):
+    ben.merge_records(ana.write_status("on scene"))
+    ana.send_message("ben", "lost")
+    assert ben.deliver_records(ana.wipe().send_message("ben", "later")) == ["later"]
+    ana.receive_all(ben)
+    ben.receive_all(ana)
+    assert ben.take_inbox_entries() == ["reset"]
+
+
+def test_message_of_a_wiped_disk_outlasts_a_whole_ring_of_the_next(ana, ben, ridge):
+    lost = ana.send_message("ben", "lost")
+    ana.wipe()
+    later = [ana.send_acknowledged_message("ben", "later") for _ in range(RING_SIZE)]
+    assert ben.deliver_records(*later) == ["later"] * RING_SIZE
+    ridge.merge_records(*later, lost)
+    ben.receive_all(ridge)
+    assert ben.take_inbox_entries() == ["reset", "lost (order unknown)"]

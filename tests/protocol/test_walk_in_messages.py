@@ -111,7 +111,7 @@ def test_mistyped_name_is_reported_once_every_walk_in_is_identified(
 def test_call_after_messages_to_an_unknown_walk_in_survives_its_sender(start_mesh, text):
     mesh = start_mesh(["ana", "ben"], ["dee", "eve"])
     mesh.apply_action("crash", ["ben"])
-    mesh.get_node("ana")._state._may_lack_walk_in = lambda now_us: True
+    mesh.get_node("ana")._state._may_lack_walk_in = lambda now_us: True  # As just after a boot.
     for name in ("dee", "eve"):
         mesh.send_message("ana", name, "Where are you?")
     call = mesh.send_message("ana", "#all", text, urgent=True)

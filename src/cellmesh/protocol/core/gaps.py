@@ -255,7 +255,9 @@ class GapPolicy:
         delay_us = max(0, presence.catch_up_us - timeout_us)  # A node that returns has a backlog.
         returns = ((each, time_us + delay_us) for each, time_us in presence.returned_us.items())
         # A sender that is heard has reported the loss, and a backlog may last for an hour.
-        limit_us = since_us + MAX_BACKLOG_TIMEOUT_COUNT * timeout_us if is_sender_heard else NEVER_US
+        limit_us = (
+            since_us + MAX_BACKLOG_TIMEOUT_COUNT * timeout_us if is_sender_heard else NEVER_US
+        )
         repairs = ((each, min(time_us, limit_us)) for each, time_us in self._repaired_us.items())
         signs = chain(returns, repairs)
         prospect_us = max((time_us for address, time_us in signs if address != sender), default=0)

@@ -186,6 +186,14 @@ class Outbox:
         )
         return sent if is_later else None
 
+    def find_send_since(self, recovered_stamp: int) -> Message | None:
+        """Return this disk's last message, if it was sent after a lost disk wrote that stamp."""
+        sent = self._ring.get(self._chain.last_sent) if self._chain.last_sent else None
+        if sent is None:
+            return None
+        is_later = sent.session_id == self._context.session_id or sent.stamp > recovered_stamp
+        return sent if is_later else None
+
     def compute_loss_bound(self, recovered_stamp: int, now_us: int) -> int:
         """Return a stamp from `recovered_stamp` to below this disk's own later messages."""
         stamps = (self._ring[link].stamp - 1 for link in self._sent)

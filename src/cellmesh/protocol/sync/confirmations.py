@@ -260,7 +260,9 @@ class ConfirmationExchange:
             missing_mask = self._sets.compute_missing_mask(key) & ~self._own_bit
             # One that has shut down may have confirmed just before.
             heard_us, since_us = presence.heard_us, now_us - GONE_TIMEOUT_US
-            live_mask = create_mask(x for x in list_addresses(missing_mask) if heard_us[x] > since_us)
+            live_mask = create_mask(
+                x for x in list_addresses(missing_mask) if heard_us[x] > since_us
+            )
             # A node that has returned may hold the confirmation of one that has died since.
             has_return = max(presence.returned_us.values(), default=0) > since_us
             item = Confirmations(key, (1 << MAX_NODE_COUNT) - 1 & ~self._sets.masks[key], True)

@@ -136,7 +136,8 @@ class Repair:
         for sender in self._state.store.rings if is_new_relay else ():
             if self._state.list_missing_messages(sender, True):
                 self._requests_due_us.setdefault(sender, (now_us, self._grid.turn_interval_us))
-        if self._offers.relay_count < MAX_SPARSE_COUNT:  # Among more relays, one has kept them.
+        # Among more repeaters, one has kept them.
+        if min(self._offers.relay_count, len(self._grid.repeaters)) < MAX_SPARSE_COUNT:
             self.unprompted_records += self._undelivered.take_due_messages(now_us)
 
     def get_due_us(self, is_mail_only: bool = False) -> int:
