@@ -5,11 +5,13 @@ import random
 import msgspec
 import pytest
 
-from cellmesh.protocol.core.records import FORK, LOSS, Receipt
+from cellmesh.protocol.core.records import FORK, LOSS, MEMBER, Receipt
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.values import RING_SIZE, MessageId
+from cellmesh.protocol.wire.bodies import MessageBodies
 from cellmesh.storage.conversion.dropped_messages import SentText
 from tests.support.old_disks import (
+    NODES,
     Core,
     create_format_1_values,
     create_format_5_values,
@@ -317,3 +319,22 @@ def test_sender_rebuilds_the_last_messages_that_an_earlier_conversion_dropped(cr
     for original in first.state.store.list_messages(0):
         store.add_message(original)
         assert store.get_record(original.key) == original
+
+
+def test_key_that_a_walk_ins_message_carried_keeps_it_readable():
+    dee, ben = NODES["dee"], NODES["ben"].member
+    message_id = MessageId(dee.member.address, 7, 1)
+    body = MessageBodies(dee.private_key).seal_text(message_id, "help", ben.public_key)
+    fields = [3, [0, message_id.sender, 1, 7, 77], 1, ben.address, [], body]
+    fields += [False, [], False, False, [], dee.member.public_key]
+    store = Core("ridge", {"format": 5, "entries/message/4/7/1": fields}).state.store
+    reader = Core("ben")
+    assert reader.merge_records(*store.iterate_records()) == ["help"]
+    reader.merge_records(Core("dee").state.store.cells[MEMBER][message_id.sender])
+    assert reader.state.directory.get_member(message_id.sender) == dee.member
+
+
+def test_upgraded_records_have_a_format_that_earlier_releases_refuse():
+    """0.4.0 and 0.5.0 both read the formats up to 7."""
+    records = Core("ana", records=convert_to_format_7(Core("ana"))).records
+    assert msgspec.msgpack.decode(records["format"]) > 7

@@ -1,8 +1,8 @@
 """The messages of which a radio may hold the only copy besides their sender's.
 
-A radio that relays acknowledges messages. Once it no longer relays, it compares only its own topics,
-and a relay finds its other records by a random sweep. So it offers the last message of each session
-that no third node was heard with, once. Relays and readers then request the earlier ones.
+A radio that relays acknowledges messages. Afterwards it compares only its own topics, and a relay
+finds its other records by a random sweep. So it offers, once, the last message of each session that
+no third node was heard with. Relays and readers then request the earlier ones.
 """
 
 from cellmesh.protocol.context import NodeContext

@@ -64,8 +64,8 @@ def _convert_to_format_7(
         return remove_delivered_links(renumber_cell_kinds(records))
     old = OldRecords(records)
     values = {
-        **convert_cells(old, version, provisioning.member.address),
         **convert_mail(old, version, inbox_ids, provisioning),
+        **convert_cells(old, version, provisioning.member.address),
     }
     kept_records = {BALANCE_KEY: records[BALANCE_KEY]} if BALANCE_KEY in records else {}
     return kept_records | _encode_values(values)

@@ -9,8 +9,9 @@ from cellmesh.protocol.core.node_state import PENDING_RECEIPTS_KEY
 from cellmesh.protocol.core.outbox import CHAIN_KEY, SENT_KEY_PREFIX, Chain, SentMessage
 from cellmesh.protocol.core.owner import OWN_KEY_PREFIX
 from cellmesh.protocol.core.recipients import map_recipient_names
-from cellmesh.protocol.core.records import LOSS, Link, Message, Receipt
+from cellmesh.protocol.core.records import CONVERTED_STAMP_OFFSET, LOSS, MEMBER, Cell, Link, Message, Receipt
 from cellmesh.protocol.core.store import (
+    CELL_KEY_PREFIX,
     MESSAGE_KEY_PREFIX,
     RECEIPT_KEY_PREFIX,
     RETAINED_KEY_PREFIX,
@@ -61,6 +62,8 @@ def convert_mail(
             states |= {each[1:3]: WriteState.DELIVERED for each in receipts if each[1:3] in states}
             values |= _convert_outbox(ring, messages, states)
         else:
+            if public_key := max((each.public_key for each in old_ring.messages), default=b""):
+                values[f"{CELL_KEY_PREFIX}{sender}/{MEMBER}"] = _create_identity(sender, public_key)
             is_repeater = member.kind is NodeKind.REPEATER
             cursor = _create_cursor(ring, old_ring.state, list(delivered), is_repeater)
             values[f"{CURSOR_KEY_PREFIX}{sender}"] = cursor
@@ -69,6 +72,12 @@ def convert_mail(
 
 def format_key(prefix: str, record: Message | Receipt) -> str:
     return f"{prefix}{record.owner}/{record.session_id}/{record.number}"
+
+
+def _create_identity(address: int, public_key: bytes) -> Cell:
+    """It makes a walk-in's direct messages readable. The walk-in's own identity outranks it."""
+    identity = (f"address-{address}", NodeKind.HANDHELD.value, (), public_key)
+    return Cell(address, MEMBER, -CONVERTED_STAMP_OFFSET - 1, identity)
 
 
 def _list_retained_messages(messages: list[Message], kept: list[Message]) -> list[Message]:

@@ -75,6 +75,12 @@ class Message(msgspec.Struct, array_like=True, tag=3):
     recipient: int
     links: tuple[RecipientLink, ...]  # Newest first.
     body: bytes
+    has_lost_disk: bool = False
+    confirmed_links: Any = ()
+    are_links_held: bool = False
+    are_links_complete: bool = False
+    ancestors: Any = ()
+    public_key: bytes = b""  # Of a walk-in sender whose identity was not yet acknowledged.
 
 
 class Site(msgspec.Struct, array_like=True, tag=6):
