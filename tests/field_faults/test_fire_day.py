@@ -3,13 +3,13 @@
 import pytest
 
 from cellmesh.node.writes import EmergencyWrite, PositionWrite, StatusWrite
+from cellmesh.protocol.calls import unpack_call
 from cellmesh.protocol.effects import MessageExpired, Purpose
 from cellmesh.protocol.interface import OwnerState, WriteState
 from cellmesh.protocol.values import (
     RING_SIZE,
     CellKind,
     WriteRefusedError,
-    unpack_emergency,
     unpack_position,
 )
 from cellmesh.scenario.generator import GeneratorSettings, Shape, generate_scenario
@@ -18,7 +18,9 @@ from tests.support.valley import start_valley
 
 def read_emergency(mesh, reader, owner, attribute="cells"):
     cell = getattr(mesh.get_owner(reader, owner), attribute).get(CellKind.EMERGENCY)
-    return "absent" if cell is None else unpack_emergency(cell.copy.value)
+    if cell is None:
+        return "absent"
+    return call.text if (call := unpack_call(cell.copy.value)) and call.is_active else None
 
 
 def list_missing(mesh, message_id):
@@ -75,10 +77,10 @@ def test_stuck_button_is_bounded_across_restarts_and_lets_another_call_pass(star
     assert mesh.finish().violations == []
 
 
-def test_emergencies_are_bounded_but_clearing_and_repeating_are_not(start_mesh):
+def test_emergencies_are_bounded_but_clearing_is_not(start_mesh):
     mesh = start_mesh()
     for number in range(6):
-        for text in (None, f"help {number}", f"help {number}"):
+        for text in (None, None, f"help {number}"):
             mesh.write_cell("ana", EmergencyWrite(text))
     with pytest.raises(WriteRefusedError, match="6 emergencies at once"):
         mesh.write_cell("ana", EmergencyWrite("help 6"))
@@ -100,6 +102,22 @@ def test_emergency_of_a_dead_radio_reaches_a_reader_that_was_off(start_mesh, act
     mesh.apply_action("start", ["cho"])
     assert read_emergency(mesh, "ben", "ana", "last_known") == "trapped"
     mesh.wait_until(lambda: read_emergency(mesh, "cho", "ana", "last_known") == "trapped", 120)
+    assert mesh.finish().violations == []
+
+
+def test_calls_of_a_radio_out_of_range_reach_a_reader_that_was_off(start_mesh):
+    mesh, texts = start_mesh(), ["two trapped", "one hurt", "one hurt"]
+    mesh.apply_action("crash", ["cho"])
+    mesh.apply_action("partition", ["ana"])
+    for text in texts:
+        mesh.write_cell("ana", EmergencyWrite(text))
+        mesh.write_cell("ana", EmergencyWrite(None))
+    mesh.apply_action("heal")
+    mesh.wait_until(lambda: len(mesh.get_owner("ben", "ana").calls) == 3, 120)
+    mesh.apply_action("crash", ["ana"])
+    mesh.apply_action("start", ["cho"])
+    mesh.wait_until(lambda: len(mesh.get_owner("cho", "ana").calls) == 3, 120)
+    assert [call[2:] for call in mesh.get_owner("cho", "ana").calls] == [(x, False) for x in texts]
     assert mesh.finish().violations == []
 
 

@@ -5,7 +5,7 @@ from click.testing import CliRunner
 
 from cellmesh.cli.main import main
 from cellmesh.client import RequestRefusedError
-from cellmesh.client.model import Confirmation, Emergency
+from cellmesh.client.model import Call, Confirmation, Emergency
 from tests.support.live_mesh import TIMEOUT_S, LiveMesh, wait_until
 
 
@@ -68,6 +68,11 @@ def test_emergency_outlasts_its_radio_until_that_clears_it(mesh):
     wait_until(lambda: "[EMERGENCY, last known: trapped]" in run_command(mesh, "ana", "nodes"))
     mesh.run_drill("start", "cho")
     with mesh.connect("cho") as cho, mesh.connect("ana") as ana:
-        assert cho.get_node("cho").emergency.value == Emergency(True, "trapped")
-        run_command(mesh, "cho", "sos", "--clear")
+        call_id = ana.get_node("cho").calls[-1].call_id
+        assert cho.get_node("cho").emergency.value == Emergency(True, "trapped", call_id)
+        refusal = run_command(mesh, "cho", "sos", "--clear", "--call-id", "0-1", expected_status=2)
+        assert "not this radio's present call" in refusal
+        run_command(mesh, "cho", "sos", "--clear", "--call-id", call_id)
         wait_until(lambda: (cell := ana.get_node("cho").emergency) and not cell.value.active)
+        assert ana.get_node("cho").emergency.value == Emergency(False, "", call_id)
+        assert ana.get_node("cho").calls == (Call(call_id, "trapped", False),)

@@ -271,6 +271,7 @@ def set_command(
 @data_directory_option
 @node_option
 @click.option("--clear", "clears", is_flag=True, help="End this node's emergency.")
+@click.option("--call-id", metavar="ID", help="Refuse --clear unless this is the present call.")
 @click.option("--wait", "waits", is_flag=True, help="Wait until another node holds the value.")
 @timeout_option
 @json_option
@@ -279,18 +280,21 @@ def sos_command(
     data_directory: Path,
     node_name: str,
     clears: bool,
+    call_id: str | None,
     waits: bool,
     timeout_s: float,
     as_json: bool,
 ) -> None:
     """Raise an emergency, with an optional TEXT.
 
-    Every node shows it until this one clears it, even if this one dies.
+    Each use is a new call. Every node shows it until this one clears it, even if this one dies.
     """
     if clears and text is not None:
         raise InputError("--clear takes no TEXT; nothing was written")
+    if call_id is not None and not clears:
+        raise InputError("--call-id needs --clear; nothing was written")
     with open_writer(data_directory, node_name, "nodes") as client:
-        write = client.clear_emergency() if clears else client.set_emergency(text or "")
+        write = client.clear_emergency(call_id) if clears else client.set_emergency(text or "")
         report_write(client, write, waits, timeout_s, as_json)
 
 

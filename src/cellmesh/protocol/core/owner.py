@@ -93,7 +93,8 @@ class Owner:
     def list_pending_cells(self) -> list[Cell]:
         """Return what no other node is known to hold, except row cells and earlier boots' ends."""
         kinds = [kind for kind in self._own if self.is_pending(kind) and kind not in ROW_KINDS]
-        return list(filter(None, (self.get_cell(k) for k in kinds if k != END or self.is_ended)))
+        cells = filter(None, map(self.get_cell, kinds))
+        return [each for each in cells if each.kind != END or self.is_ended or each.value is None]
 
     def can_keep_version(self, kind: int, now_us: int) -> bool:
         """Return whether a write that changes nothing may return the present version.
@@ -137,8 +138,9 @@ class Owner:
 
     def end_session(self, now_us: int) -> None:
         min_stamp = 1 + max((own.stamp for own in self._own.values()), default=0)
+        min_stamp += -min_stamp % SECOND_MS  # A whole second codes shorter.
         self.is_ended = True
-        self.write_cell(END, self._build_end_value(), now_us, min_stamp)
+        self.write_cell(END, self._build_end_value(now_us), now_us, min_stamp)
 
     def merge_cell(self, cell: Cell, now_us: int) -> None:
         """Take a version of an own cell from another node. A higher one is from a lost disk."""
@@ -222,9 +224,15 @@ class Owner:
             self._compute_text_hash() if form is Form.FULL else 0,
         )
 
-    def _build_end_value(self) -> tuple[Any, ...]:
-        cells = (self.get_cell(kind) for kind in ROW_KINDS)
-        return *(cell and cell[2:] for cell in cells), self._compute_text_hash()
+    def _build_end_value(self, now_us: int) -> tuple[Any, ...]:
+        """The notice must fit into a report, so it omits an old cell that another node holds."""
+        fields = []
+        for kind in ROW_KINDS:
+            min_stamp = (now_us + self._clock.offset_us - MAX_ROW_AGES_US[kind]) // MILLISECOND_US
+            cell = self.get_cell(kind)
+            is_needed = cell is not None and (cell.stamp >= min_stamp or self.is_pending(kind))
+            fields.append(cell[2:] if cell and is_needed else None)
+        return *fields, self._compute_text_hash()
 
     def _compute_text_hash(self) -> int:
         return compute_text_hash(*self._store.list_text_cells(self._address))

@@ -1,0 +1,159 @@
+"""Each call for help keeps its identity and its text, and only a client of its owner ends it."""
+
+import random
+
+import pytest
+
+from cellmesh.protocol.calls import unpack_call
+from cellmesh.protocol.core.call_log import MAX_ENDED_CALL_COUNT
+from cellmesh.protocol.core.records import CALL_LOG, EMERGENCY, Cell
+from cellmesh.protocol.values import WriteRefusedError
+
+
+def write_emergency(owner, text, call_id=None):
+    """Return the id of the call. The minute between writes keeps them within the rate limit."""
+    owner.timeline.advance(60)
+    copy = owner.state.write_emergency(text, owner.now_us, call_id)
+    owner.sync_effects()
+    return (call := unpack_call(copy.value)) and call.call_id
+
+
+def list_calls(reader, owner):
+    return [(call.text, call.is_active) for call in reader.view_owner(owner).calls]
+
+
+def get_shown_call(reader, owner):
+    view = reader.view_owner(owner)
+    return unpack_call({**view.last_known, **view.cells}[EMERGENCY].copy.value)
+
+
+def test_call_with_the_same_text_is_a_new_write(ana, ben):
+    call_ids = [write_emergency(ana, "trapped") for _ in range(2)]
+    ben.receive_all(ana)
+    assert [call.call_id for call in ben.view_owner(ana).calls] == call_ids
+    assert list_calls(ben, ana) == [("trapped", False), ("trapped", True)]
+    assert call_ids[0] != call_ids[1]
+
+
+def test_reader_that_was_away_gets_each_cleared_call(ana, ben):
+    for text in ("two trapped", "one hurt", ""):
+        write_emergency(ana, text)
+        write_emergency(ana.restart(), None)
+    ben.receive_all(ana)
+    expected = [("two trapped", False), ("one hurt", False), ("", False)]
+    assert list_calls(ben, ana) == list_calls(ben.restart(), ana) == expected
+
+
+def test_reader_keeps_a_replaced_call_without_the_log_of_its_owner(ana, ben):
+    for text in ("two trapped", "fire near"):
+        write_emergency(ana, text)
+        ben.merge_records(ana.get_cell(ana, EMERGENCY))
+    assert list_calls(ben.restart(), ana) == [("two trapped", False), ("fire near", True)]
+
+
+def test_clear_of_an_earlier_call_is_refused(ana):
+    with pytest.raises(WriteRefusedError, match="knows of none"):
+        write_emergency(ana, None, "0-1")
+    first_id, second_id = (write_emergency(ana, text) for text in ("first", "second"))
+    with pytest.raises(WriteRefusedError, match=f"present call, which is '{second_id}'"):
+        write_emergency(ana, None, first_id)
+    assert get_shown_call(ana, ana).is_active
+    assert [write_emergency(ana, None, second_id) for _ in range(2)] == [second_id] * 2
+    assert list_calls(ana, ana) == [("first", False), ("second", False)]
+
+
+@pytest.mark.parametrize("has_earlier_call", [False, True])
+@pytest.mark.parametrize("is_call_first", [False, True])
+def test_higher_stamp_of_a_lost_disk_ends_no_call(ana, ben, cho, is_call_first, has_earlier_call):
+    ana.wall_clock_error_s = 3600
+    if has_earlier_call:
+        write_emergency(ana.restart(), "drill")
+    write_emergency(ana.restart(), None)
+    cells = [ana.get_cell(ana, EMERGENCY)]
+    ana.wall_clock_error_s = 0
+    call_id = write_emergency(ana.wipe(), "trapped")
+    cells.insert(not is_call_first, ana.get_cell(ana, EMERGENCY))
+    ben.merge_records(*cells)
+    assert not unpack_call(ben.get_cell(ana, EMERGENCY).value or "-0-1 ").is_active
+    cho.merge_records(*ben.restart().list_records())
+    ana.wipe().merge_records(*cho.list_records())
+    for node in (ana, ben, cho):
+        assert EMERGENCY not in node.view_owner(ana).cells
+        assert get_shown_call(node, ana).call_id == call_id
+        assert get_shown_call(node, ana).is_active
+    write_emergency(ana, None, call_id)
+    ben.receive_all(ana)
+    assert list_calls(ben, ana) == [("drill", False)] * has_earlier_call + [("trapped", False)]
+
+
+def test_clear_that_knew_of_no_call_ends_none(ana, ben):
+    write_emergency(ana, "trapped")
+    ben.receive_all(ana)
+    write_emergency(ana.wipe(), None)
+    ben.receive_all(ana)
+    ana.receive_all(ben)
+    assert list_calls(ana, ana) == list_calls(ben, ana) == [("trapped", True)]
+
+
+def test_named_clear_ends_only_its_call(ana, ben):
+    write_emergency(ana, "trapped")
+    ben.receive_all(ana)
+    call_id = write_emergency(ana.wipe(), "hurt")
+    ana.receive_all(ben)
+    write_emergency(ana, None, call_id)
+    assert get_shown_call(ana, ana)[2:] == ("trapped", True)
+
+
+def test_call_whose_end_has_left_the_log_ends_at_a_reader_that_was_away(ana, ben, cho):
+    write_emergency(ana, "first")
+    ben.receive_all(ana)
+    for index in range(MAX_ENDED_CALL_COUNT + 3):
+        write_emergency(ana.restart(), f"call {index}")
+    write_emergency(ana, None)
+    cho.receive_all(ana)
+    assert len(list_calls(cho, ana)) == MAX_ENDED_CALL_COUNT + 1
+    assert cho.view_owner(ana).omitted_call_count == 3
+    for receiver, sender in ((ben, cho), (ana, ben), (ben, ana)):
+        receiver.receive_all(sender)
+    assert not any(is_active for _, is_active in list_calls(ben, ana))
+
+
+def test_call_of_record_format_7_is_cleared_by_either_format(ana, ben, cho):
+    call = Cell(ana.address, EMERGENCY, 1_800_000_000_000, "!trapped")
+    for node in (ana, ben, cho):
+        node.merge_records(call)
+    assert list_calls(ben, ana) == [("trapped", True)]
+    cho.merge_records(call._replace(stamp=call.stamp + 1, value=""))
+    write_emergency(ana, None, get_shown_call(ben, ana).call_id)
+    ben.receive_all(ana)
+    assert list_calls(ben, ana) == list_calls(cho, ana) == [("trapped", False)]
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_calls_converge_under_lost_disks_and_wrong_clocks(ana, ben, cho, seed):
+    """A call that no client has ended is active at each node that has ever listed it."""
+    rng, nodes, snapshots = random.Random(seed), (ana, ben, cho), [{}]
+    ended_ids, listed_ids = set(), {ben: set(), cho: set()}
+
+    def get_active_ids(node):
+        return {call.call_id for call in node.view_owner(ana).calls if call.is_active}
+
+    for step in range(40):
+        if (action := rng.randrange(6)) < 2:
+            ended_ids |= get_active_ids(ana)
+            write_emergency(ana, f"call {step}" if action else None)
+        elif action == 2:
+            snapshots.append(ana.take_snapshot())
+            ana.wall_clock_error_s = rng.choice((None, 0, 0, -3600, 3600))
+            ana.restart(rng.choice((snapshots[-1], rng.choice(snapshots))))
+        else:
+            receiver, sender = rng.sample(nodes, 2)
+            receiver.merge_records(*(x for x in sender.list_records() if rng.random() < 0.7))
+        for reader, call_ids in listed_ids.items():
+            call_ids |= get_active_ids(reader)
+            assert call_ids - ended_ids <= get_active_ids(reader)
+    for receiver, sender in ((ana, ben), (ana, cho), (ben, ana), (cho, ana)) * 3:
+        ana.timeline.advance(100)
+        receiver.receive_all(sender)
+    assert len({node.get_cell(ana, CALL_LOG) for node in nodes}) == 1
+    assert len({node.view_owner(ana).calls for node in nodes}) == 1
