@@ -3,7 +3,9 @@
 import re
 from typing import get_args
 
+from cellmesh.protocol.calls import NO_CALL, CallValue, pack_call
 from cellmesh.protocol.core import records
+from cellmesh.protocol.core.call_log import join_logs
 from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.recipients import FIRST_CHANNEL_CODE, FIRST_HASHED_CODE, FIRST_NAME_CODE
 from cellmesh.protocol.core.records import POSITION, ROW_KINDS, TELEMETRY, Cell, Message, Receipt
@@ -17,7 +19,6 @@ from cellmesh.protocol.values import (
     MIN_TEMPERATURE_C,
     RING_SIZE,
     MessageId,
-    pack_emergency,
     pack_telemetry,
 )
 from cellmesh.protocol.wire import frames, repair_codec
@@ -70,6 +71,11 @@ class ItemGenerator:
     def _draw_tick(self):
         tick = self._origin.time_us // TICK_US
         return tick - self._draw_integer(tick)
+
+    def _draw_call(self):
+        rng = self._rng
+        session_id, number = rng.choice((0, rng.getrandbits(32))), 1 + self._draw_integer(999)
+        return pack_call(CallValue(session_id, number, self._draw_text(), rng.random() < 0.5))
 
     def _draw_text(self):
         return "".join(self._draw_tuple(lambda: self._rng.choice("ae T1~é🚒"), 0, 8))
@@ -131,7 +137,11 @@ class ItemGenerator:
             case records.IDENTITY | records.STATUS:
                 return self._draw_text()
             case records.EMERGENCY:
-                return pack_emergency(rng.choice((None, self._draw_text())))
+                return rng.choice((NO_CALL, "!" + self._draw_text(), self._draw_call()))
+            case records.CALL_LOG:
+                calls = (self._draw_call(), *self._draw_tuple(self._draw_call))
+                log = self._draw_integer(99), tuple((rng.getrandbits(41), each) for each in calls)
+                return join_logs(log, log)
             case records.END:
                 cells = (self._draw_optional_cell(0, each) for each in ROW_KINDS)
                 notice = (*(cell and cell[2:] for cell in cells), self._draw_text_hash())

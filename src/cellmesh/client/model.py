@@ -61,7 +61,16 @@ class Telemetry(Struct, frozen=True):
 
 class Emergency(Struct, frozen=True):
     active: bool
-    text: str  # Empty once it is cleared.
+    text: str  # Empty once it is cleared. `NodeView.calls` keeps it.
+    call_id: str | None = None  # Of the active call, or of the one that was cleared.
+
+
+class Call(Struct, frozen=True):
+    """One call for help."""
+
+    call_id: str  # Unique for its owner, and the same in every version.
+    text: str
+    active: bool  # False once its owner has cleared it, or has replaced it by a later call.
 
 
 class Place(Struct, frozen=True):
@@ -125,6 +134,8 @@ class NodeView(Struct, frozen=True, tag="node", omit_defaults=True):
     places: PlaceCells = {}
     roster_name: str | None = None  # The administrator's. `name` never changes.
     is_revoked: bool = False  # Then it is gone for good.
+    calls: tuple[Call, ...] = ()  # All that the node holds, readable or not, oldest first.
+    omitted_call_count: int = 0  # At least so many ended calls are older.
 
     def apply_late_cells(self) -> "NodeView":
         """Return the view with `late_cells`, if any, as its cells."""

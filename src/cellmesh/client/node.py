@@ -112,11 +112,12 @@ class NodeClient(_ConnectionOwner):
         return self._send_request(requests.SetDisplayName(text), CellWrite)
 
     def set_emergency(self, text: str = "") -> CellWrite:
-        """Raise an emergency. It stays, across restarts, until this node clears it."""
+        """Raise a new call for help. It stays, across restarts, until this node clears it."""
         return self._send_request(requests.SetEmergency(text), CellWrite)
 
-    def clear_emergency(self) -> CellWrite:
-        return self._send_request(requests.ClearEmergency(), CellWrite)
+    def clear_emergency(self, call_id: str | None = None) -> CellWrite:
+        """End every active call, or the one of `call_id`, which must be the present call."""
+        return self._send_request(requests.ClearEmergency(call_id), CellWrite)
 
     def set_place(
         self,

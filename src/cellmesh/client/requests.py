@@ -55,7 +55,7 @@ class SetEmergency(Request, tag="set_emergency"):
 
 
 class ClearEmergency(Request, tag="clear_emergency"):
-    pass
+    call_id: Annotated[str, Meta(max_length=32)] | None = None
 
 
 class SetPlace(Request, tag="set_place"):

@@ -159,8 +159,8 @@ class NodeApi:
                 return await self._write(writes.DisplayNameWrite(text))
             case requests.SetEmergency(text):
                 return await self._write(writes.EmergencyWrite(text))
-            case requests.ClearEmergency():
-                return await self._write(writes.EmergencyWrite(None))
+            case requests.ClearEmergency(call_id):
+                return await self._write(writes.EmergencyWrite(None, call_id))
             case requests.SetPlace():
                 editor = PlaceEditor(self._member.address, _list_place_views(node, now_us))
                 return await self._write(editor.plan_change(request))

@@ -7,6 +7,7 @@ import msgspec
 
 from cellmesh.client.model import (
     PLACE_CELL_NAMES,
+    Call,
     Cell,
     CellName,
     CellState,
@@ -24,6 +25,7 @@ from cellmesh.client.model import (
     Telemetry,
     Version,
 )
+from cellmesh.protocol.calls import is_active_call, unpack_call
 from cellmesh.protocol.effects import HistoryReset, MessageDelivered
 from cellmesh.protocol.interface import CellView, OwnerState, OwnerView
 from cellmesh.protocol.places import list_coordinates, unpack_place
@@ -32,7 +34,6 @@ from cellmesh.protocol.values import (
     CellCopy,
     CellKind,
     MessageId,
-    unpack_emergency,
     unpack_position,
     unpack_telemetry,
 )
@@ -92,6 +93,8 @@ def convert_owner(owner: OwnerView, uptime_us: int = 0) -> NodeView:
         places=_convert_places(owner.cells),
         roster_name=owner.roster_name,
         is_revoked=owner.is_revoked,
+        calls=tuple(Call(each.call_id, each.text, each.is_active) for each in owner.calls),
+        omitted_call_count=owner.omitted_call_count,
     )
 
 
@@ -117,6 +120,16 @@ def _convert_copies(copies: Iterable[CellCopy]) -> dict[str, Any]:
     return _convert_cells({copy.kind: CellView(copy, None) for copy in copies})
 
 
+def _convert_last_copies(view: NodeView, copies: Iterable[CellCopy]) -> dict[str, Any]:
+    """Omit a cleared emergency while a call of the owner is active."""
+    has_active_call = any(call.active for call in view.calls)
+    return _convert_copies(
+        copy
+        for copy in copies
+        if copy.kind != CellKind.EMERGENCY or not has_active_call or is_active_call(str(copy.value))
+    )
+
+
 def create_final_view(view: NodeView, copies: Iterable[CellCopy]) -> NodeView:
     """Return `view` as it was just before its owner was gone. The cells' ages are unknown."""
     return msgspec.structs.replace(
@@ -127,12 +140,12 @@ def create_final_view(view: NodeView, copies: Iterable[CellCopy]) -> NodeView:
         has_shut_down=False,
         is_revoked=False,
         is_last_write_missing=False,
-        **_convert_copies(copies),
+        **_convert_last_copies(view, copies),
     )
 
 
 def add_late_cells(view: NodeView, copies: Iterable[CellCopy]) -> NodeView:
-    return msgspec.structs.replace(view, late_cells=LateCells(**_convert_copies(copies)))
+    return msgspec.structs.replace(view, late_cells=LateCells(**_convert_last_copies(view, copies)))
 
 
 def convert_cell_write(copy: CellCopy, state: CellState) -> CellWrite:
@@ -176,8 +189,9 @@ def _convert_value(copy: CellCopy) -> str | Position | Telemetry | Emergency | P
     if copy.kind in PLACE_KINDS:
         return _convert_place(str(copy.value))
     if copy.kind == CellKind.EMERGENCY:
-        text = unpack_emergency(str(copy.value))
-        return Emergency(text is not None, text or "")
+        if (call := unpack_call(str(copy.value))) is None:
+            return Emergency(False, "")
+        return Emergency(call.is_active, call.text if call.is_active else "", call.call_id)
     if isinstance(copy.value, str):
         return copy.value
     if copy.kind == CellKind.POSITION:

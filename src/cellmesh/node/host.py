@@ -28,6 +28,7 @@ from cellmesh.node.writes import (
     TelemetryWrite,
     Write,
 )
+from cellmesh.protocol.calls import pack_requested_call
 from cellmesh.protocol.effects import Effects, ShutdownCompleted, Transmission
 from cellmesh.protocol.interface import (
     AlertingNode,
@@ -45,7 +46,6 @@ from cellmesh.protocol.values import (
     CellKind,
     MessageId,
     WriteRefusedError,
-    pack_emergency,
     pack_position,
     pack_telemetry,
 )
@@ -504,10 +504,11 @@ def _write_cell(node: MeshNode, now_us: int, write: CellWrite) -> tuple[CellCopy
             return node.write_status(now_us, text), text
         case DisplayNameWrite(text):
             return node.write_display_name(now_us, text), text
-        case EmergencyWrite(text):
+        case EmergencyWrite(text, call_id):
             if not isinstance(node, AlertingNode):
                 raise WriteRefusedError("this protocol has no emergency cell")
-            return node.write_emergency(now_us, text), pack_emergency(text)
+            copy = node.write_emergency(now_us, text, call_id)
+            return copy, pack_requested_call(str(copy.value), text)
         case PlaceWrite(index, place):
             if not isinstance(node, PlacePublishingNode):
                 raise WriteRefusedError("this protocol has no places")

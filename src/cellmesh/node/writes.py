@@ -30,6 +30,7 @@ class DisplayNameWrite(_Write, frozen=True):
 
 class EmergencyWrite(_Write, frozen=True):
     text: str | None  # None clears the emergency.
+    call_id: str | None = None  # Of the call that a clear ends.
 
 
 class PlaceWrite(_Write, frozen=True):

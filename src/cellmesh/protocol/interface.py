@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from enum import StrEnum
 from typing import NamedTuple, Protocol, runtime_checkable
 
+from cellmesh.protocol.calls import CallValue
 from cellmesh.protocol.effects import Effects
 from cellmesh.protocol.places import PlaceValue
 from cellmesh.protocol.provisioning import Member, Provisioning
@@ -46,6 +47,8 @@ class OwnerView:
     is_reader_isolated: bool = False  # This node hears nobody, so its gone report says little.
     roster_name: str | None = None  # The administrator's. `member` keeps the provisioned name.
     is_revoked: bool = False
+    calls: tuple[CallValue, ...] = ()  # All that the node holds, readable or not, oldest first.
+    omitted_call_count: int = 0  # At least so many ended calls are older.
 
 
 class ConfirmationView(NamedTuple):
@@ -133,8 +136,10 @@ class AlertingNode(Protocol):
         self, now_us: int, recipient: str, text: str, is_urgent: bool, needs_confirmation: bool
     ) -> MessageId: ...
 
-    def write_emergency(self, now_us: int, text: str | None) -> CellCopy:
-        """A `text` of None clears the emergency."""
+    def write_emergency(
+        self, now_us: int, text: str | None, call_id: str | None = None
+    ) -> CellCopy:
+        """Raise a new call. A `text` of None clears the call of `call_id`, or else every call."""
 
     def get_confirmation(self, message_id: MessageId) -> ConfirmationView | None:
         """Return None unless the message is in this node's ring and needs confirmation."""

@@ -18,7 +18,6 @@ from cellmesh.protocol.values import (
     CellCopy,
     MessageId,
     WriteRefusedError,
-    pack_emergency,
     pack_telemetry,
     validate_position,
     validate_telemetry,
@@ -103,10 +102,12 @@ class CellNode:
         validate_text("display name", text, MAX_DISPLAY_NAME_SIZE_BYTES)
         return self._write_cell(now_us, IDENTITY, text)
 
-    def write_emergency(self, now_us: int, text: str | None) -> CellCopy:
+    def write_emergency(
+        self, now_us: int, text: str | None, call_id: str | None = None
+    ) -> CellCopy:
         validate_text("emergency text", text or "", MAX_EMERGENCY_SIZE_BYTES)
         self._begin_write(now_us)
-        copy = self._state.write_emergency(pack_emergency(text), now_us)
+        copy = self._state.write_emergency(text, now_us, call_id)
         self.next_deadline_us = self._plan_timer(now_us + 1)
         return copy
 

@@ -7,7 +7,6 @@ MAX_MESSAGE_SIZE_BYTES = 200
 MAX_STATUS_SIZE_BYTES = 32
 MAX_DISPLAY_NAME_SIZE_BYTES = 40
 MAX_EMERGENCY_SIZE_BYTES = 40
-ACTIVE_EMERGENCY_PREFIX = "!"
 RING_SIZE = 128
 MIN_TEMPERATURE_C = -64
 MAX_TEMPERATURE_C = 127
@@ -24,7 +23,7 @@ class CellKind(IntEnum):
     POSITION = 1  # Value: see `pack_position`.
     TELEMETRY = 2  # Value: see `pack_telemetry`.
     STATUS = 3  # Value: text. A cell that was never written reads as absent.
-    EMERGENCY = 4  # Value: see `pack_emergency`.
+    EMERGENCY = 4  # Value: see `calls.py`.
 
 
 class CellCopy(NamedTuple):
@@ -70,15 +69,6 @@ def pack_telemetry(battery_percent: int, temperature_c: int) -> int:
 
 def unpack_telemetry(value: int) -> tuple[int, int]:
     return value >> 8, (value & 0xFF) + MIN_TEMPERATURE_C
-
-
-def pack_emergency(text: str | None) -> str:
-    """A `text` of None stands for a cleared emergency."""
-    return "" if text is None else ACTIVE_EMERGENCY_PREFIX + text
-
-
-def unpack_emergency(value: str) -> str | None:
-    return value.removeprefix(ACTIVE_EMERGENCY_PREFIX) if value else None
 
 
 def validate_range(parameter: str, value: float, minimum: float, maximum: float) -> None:

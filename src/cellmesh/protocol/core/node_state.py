@@ -16,9 +16,10 @@ sets of `confirmed`.
 
 import math
 from collections.abc import Iterable, Sequence
-from typing import Any
+from typing import Any, cast
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
+from cellmesh.protocol.core.call_log import CallLogs
 from cellmesh.protocol.core.clock import WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.columns import iterate_column
 from cellmesh.protocol.core.confirmations import ConfirmedSets
@@ -32,6 +33,7 @@ from cellmesh.protocol.core.overwrites import list_overwrite_receipts
 from cellmesh.protocol.core.owner import Owner
 from cellmesh.protocol.core.presence import Presence, view_cell
 from cellmesh.protocol.core.records import (
+    CALL_LOG,
     CLIENT_KINDS,
     EMERGENCY,
     END,
@@ -82,6 +84,7 @@ class NodeState:
         self.store = store = RecordStore(context)
         self.directory = directory = Directory(context)
         self._owner = Owner(context, clock, store, self._publish_record)
+        self._calls = CallLogs(context, store)
         for cell in iterate_column(store.cells[MEMBER]):
             directory.add_member(cell)
         self.roster = Roster(context, clock, store, directory, catch_up_us)
@@ -152,14 +155,21 @@ class NodeState:
             self._update_unacknowledged()
         return create_copy(self._context.network, cell)
 
-    def write_emergency(self, value: str, now_us: int) -> CellCopy:
-        """Clearing one is never refused, and neither is a write that changes nothing."""
-        held = self._owner.get_cell(EMERGENCY)
-        is_kept = held and held.value == value and self._owner.can_keep_version(EMERGENCY, now_us)
-        if value and not is_kept:
-            self._emergency_limit.validate_call((value,), now_us)
-            self._emergency_limit.spend_token((value,), now_us)
-        return self.write_cell(EMERGENCY, value, now_us)
+    def write_emergency(
+        self, text: str | None, now_us: int, call_id: str | None = None
+    ) -> CellCopy:
+        """Raise a new call. A `text` of None clears the call of `call_id`, or else every call."""
+        if text is None:
+            value = self._calls.create_clear_value(call_id)
+        else:
+            self._emergency_limit.validate_call((text,), now_us)
+            self._emergency_limit.spend_token((text,), now_us)
+            value = self._calls.create_call_value(text)
+        old = self._owner.get_cell(EMERGENCY)
+        copy = self.write_cell(EMERGENCY, value, now_us)
+        self._calls.note_own_write(old, call_id is None, now_us)
+        self._update_unacknowledged()
+        return copy
 
     def send_message(
         self,
@@ -214,6 +224,9 @@ class NodeState:
         return self.confirmed.view_message(message, has_receipt)
 
     def view_owner(self, member: Member, now_us: int) -> OwnerView:
+        return self._calls.add_calls(self._view_cells(member, now_us))
+
+    def _view_cells(self, member: Member, now_us: int) -> OwnerView:
         context = self._context
         if member.address != context.address:
             is_isolated = now_us > max(0, self._contact_us) + self.presence.catch_up_us
@@ -298,6 +311,8 @@ class NodeState:
         old = self.store.get_record(record.key)
         if isinstance(record, Cell):
             self._merge_cell(record, created_us, now_us)
+            if record.kind == EMERGENCY:
+                self._calls.note_versions(cast(Cell | None, old), record, now_us)
         elif isinstance(record, Message):
             self._merge_message(record, created_us, now_us)
         else:
@@ -328,6 +343,8 @@ class NodeState:
             self.roster.acknowledge_cell(record)
         elif record.owner != self._context.address:
             return
+        elif isinstance(record, Cell) and record.kind == CALL_LOG:
+            self._calls.acknowledge_log(record)
         elif isinstance(record, Cell):
             self._owner.acknowledge_cell(record)
         elif record.body is not None and record == self.unacknowledged.get(record.key):
@@ -406,6 +423,8 @@ class NodeState:
         owner, kind = cell[:2]
         if kind in SIGNED_KINDS:
             self._merge_signed_cell(cell, created_us, now_us, False)
+        elif kind == CALL_LOG:
+            self._calls.merge_log(cell, created_us, now_us)
         elif owner == self._context.address and kind != FORK:
             self._owner.merge_cell(cell, now_us)
         elif kind in CLIENT_KINDS or kind == END:
@@ -495,6 +514,7 @@ class NodeState:
                 del self._pending_receipts[key]  # Another node has sent a later one.
         records: list[Record] = [
             *self._owner.list_pending_cells(),
+            *self._calls.list_pending_cells(),
             *self.roster.list_pending_cells(),
             *self._outbox.list_pending_messages(),
             *self._pending_receipts.values(),

@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from cellmesh.protocol.calls import is_active_call
 from cellmesh.protocol.core.grid import get_coordinates
 from cellmesh.protocol.provisioning import Network
 from cellmesh.protocol.sharing import share_results
@@ -37,7 +38,8 @@ LOSS = 9  # The owner may lack its own messages up to this stamp. It has no valu
 ROSTER = 10  # (names, channels, (name, kind, public key) unless it is on the provisioned roster)
 REVOCATION = 11  # (revoked addresses, seconds until the next network key, its encrypted secret)
 SIGNED_KINDS = (ROSTER, REVOCATION)
-KIND_COUNT = 12
+CALL_LOG = 12  # Any node writes it: the calls that have left the emergency cell. See `call_log.py`.
+KIND_COUNT = 13
 
 SESSION_ID_BITS = 32
 CHAIN_ID_BITS = 12
@@ -148,7 +150,7 @@ Record = Cell | Message | Receipt
 def is_urgent(record: Record) -> bool:
     """Return whether `record` is a call for help. Its author has bounded their rate."""
     if isinstance(record, Cell):
-        return record.kind == EMERGENCY and bool(record.value)
+        return record.kind == EMERGENCY and is_active_call(record.value)
     return isinstance(record, Message) and record.is_urgent
 
 

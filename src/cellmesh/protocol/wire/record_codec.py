@@ -7,6 +7,7 @@ from cellmesh.protocol.core.recipients import (
     FIRST_HASHED_CODE,
 )
 from cellmesh.protocol.core.records import (
+    CALL_LOG,
     CHAIN_ID_BITS,
     EMERGENCY,
     END,
@@ -32,18 +33,16 @@ from cellmesh.protocol.core.rows import TICK_MS
 from cellmesh.protocol.provisioning import ADDRESS_BITS, Network
 from cellmesh.protocol.values import (
     MAX_DISPLAY_NAME_SIZE_BYTES,
-    MAX_EMERGENCY_SIZE_BYTES,
     MAX_STATUS_SIZE_BYTES,
     MAX_TEMPERATURE_C,
     MIN_TEMPERATURE_C,
     PLACE_KINDS,
     MessageId,
-    pack_emergency,
     pack_telemetry,
-    unpack_emergency,
     unpack_telemetry,
 )
 from cellmesh.protocol.wire.bits import BitReader, BitWriter, MalformedFrameError
+from cellmesh.protocol.wire.call_codec import read_call, read_call_log, write_call, write_call_log
 from cellmesh.protocol.wire.place_codec import read_place, write_place
 from cellmesh.protocol.wire.roster_codec import MEMBERSHIP_KINDS, read_membership, write_membership
 from cellmesh.protocol.wire.text_codec import read_text, write_text
@@ -130,9 +129,6 @@ def write_value(writer: BitWriter, kind: int, value: Any) -> None:
         writer.write_signed(temperature_c - TYPICAL_TEMPERATURE_C, 4)
     elif kind == FORK:
         writer.write_bits(value, SESSION_ID_BITS)
-    elif kind == EMERGENCY:
-        if writer.write_flag(bool(value)):
-            write_text(writer, unpack_emergency(value) or "")
     elif kind != LOSS:
         write_text(writer, value)
 
@@ -148,9 +144,6 @@ def read_value(reader: BitReader, kind: int) -> Any:
         return pack_telemetry(battery_percent, temperature_c)
     if kind in (FORK, LOSS):
         return reader.read_bits(SESSION_ID_BITS) if kind == FORK else None
-    if kind == EMERGENCY:
-        text = read_text(reader, MAX_EMERGENCY_SIZE_BYTES) if reader.read_flag() else None
-        return pack_emergency(text)
     return read_text(
         reader, MAX_DISPLAY_NAME_SIZE_BYTES if kind == IDENTITY else MAX_STATUS_SIZE_BYTES
     )
@@ -164,6 +157,10 @@ def _write_cell(writer: BitWriter, network: Network, cell: Cell, context: Record
         write_membership(writer, network, cell)
     elif cell.kind in PLACE_KINDS:
         write_place(writer, network, cell.value)
+    elif cell.kind == EMERGENCY:
+        write_call(writer, cell.value, context.session_id)
+    elif cell.kind == CALL_LOG:
+        write_call_log(writer, cell.value, cell.stamp)
     elif cell.kind == END:
         if not writer.write_flag(cell.value is not None):
             return
@@ -184,6 +181,10 @@ def _read_cell(reader: BitReader, network: Network, context: RecordContext) -> C
         return Cell(owner, kind, stamp, read_membership(reader, network, kind))
     if kind in PLACE_KINDS:
         return Cell(owner, kind, stamp, read_place(reader, network))
+    if kind == EMERGENCY:
+        return Cell(owner, kind, stamp, read_call(reader, context.session_id))
+    if kind == CALL_LOG:
+        return Cell(owner, kind, stamp, read_call_log(reader, stamp))
     if kind != END:
         return Cell(owner, kind, stamp, read_value(reader, kind))
     if not reader.read_flag():
