@@ -66,3 +66,18 @@ def test_only_a_last_known_place_is_dismissed_until_its_owner_returns(log):
     assert list_entries(log) == []
     record_cells(log, place_0=OLD)
     assert list_entries(log) == [("v1", False)]
+
+
+def test_failed_or_withheld_write_is_made_later(tmp_path):
+    path, is_mesh_present = tmp_path / "places.json", False
+    log = PlaceLog(path, lambda: is_mesh_present)
+    log.record_view(create_view(1, "ana", places={"place_0": create_place_cell(1, "A", (39, 1))}))
+    log.flush()
+    assert not path.exists()
+    is_mesh_present = True
+    path.mkdir()
+    log.flush()
+    path.rmdir()
+    path.write_text("{}")
+    log.flush()
+    assert len(PlaceLog(path).list_places()) == 1

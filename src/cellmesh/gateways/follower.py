@@ -61,6 +61,13 @@ class NodeLocator:
                 return manifest.node_names
         return self.node_names
 
+    def is_mesh_present(self) -> bool:
+        """Return whether the data directory holds this mesh. If not, no state may be written."""
+        try:
+            return DataDirectory(self.data_directory).read_manifest().mesh_id == self.mesh_id
+        except InputError:
+            return False
+
     def get_state_path(self, prefix: str, extension: str) -> Path:
         """Return the path of a file that a gateway keeps for this node."""
         return self.data_directory / "gateways" / f"{prefix}-{self.address}.{extension}"

@@ -53,20 +53,27 @@ class _StoredLog(Struct):
 class PlaceLog:
     """Any thread may call it. Only a later write of its owner deletes a place."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, is_mesh_present: Callable[[], bool] = lambda: True) -> None:
+        """Nothing is written unless `is_mesh_present`: another mesh may have the directory now."""
         self._path = path
+        self._is_mesh_present = is_mesh_present
+        self._has_write_failed = False
         self._lock = threading.Lock()
         stored = read_state_file(path, _StoredLog, "deleted places may still be shown")
         self._stored = stored or _StoredLog()
         self._is_modified = False
+        # Held from the read of a view to its `record_view`, if several threads vouch for views.
+        self.view_lock = threading.Lock()
         self.revision = 0  # It rises with each change.
 
-    def list_places(self) -> list[LoggedPlace]:
-        """Return those that are neither deleted nor dismissed."""
+    def list_places(self, include_dismissed: bool = False) -> list[LoggedPlace]:
+        """Return those that are not deleted."""
         with self._lock:
-            owners = map(_index_entries, self._stored.cells.values())
             return [
-                each for entries in owners for each in entries.values() if not each.is_dismissed
+                each
+                for cells in self._stored.cells.values()
+                for each in _index_entries(cells).values()
+                if include_dismissed or not each.is_dismissed
             ]
 
     def list_deletions(self) -> list[LoggedPlace]:
@@ -102,14 +109,20 @@ class PlaceLog:
             self._stored.deletions = deletions[-MAX_DELETION_COUNT:]
             return changes
 
-    def dismiss_place(self, owner_address: int, place_id: int) -> None:
-        """Hide a last known place, until it changes or the node vouches for it again."""
+    def dismiss_place(
+        self, owner_address: int, place_id: int, version: Version | None = None
+    ) -> None:
+        """Hide a last known place, until it changes or the node vouches for it again.
+
+        With `version`, a place that has changed since stays.
+        """
         with self._lock:
             for name, cell in self._stored.cells.get(owner_address, {}).items():
                 if (
                     (entry := cell.entry)
                     and entry.place.place_id == place_id
                     and entry.is_last_known
+                    and version in (None, entry.version)
                 ):
                     dismissed = {name: replace(cell, entry=replace(entry, is_dismissed=True))}
                     self._set_cells(owner_address, self._stored.cells[owner_address] | dismissed)
@@ -117,9 +130,10 @@ class PlaceLog:
 
     def flush(self) -> None:
         with self._lock:
-            if self._is_modified or (self._stored.cells and not self._path.exists()):
-                write_state_file(self._path, self._stored)
-                self._is_modified = False
+            is_due = self._is_modified or (self._stored.cells and not self._path.exists())
+            if is_due and self._is_mesh_present():
+                is_written = write_state_file(self._path, self._stored, self._has_write_failed)
+                self._is_modified = self._has_write_failed = not is_written
 
     def _set_cells(self, address: int, cells: _Cells) -> None:
         self._stored.cells[address] = cells

@@ -4,11 +4,13 @@ import io
 import logging
 import socketserver
 import threading
+from typing import Any
 
 from google.protobuf.message import DecodeError
 
 from cellmesh.errors import InputError
 from cellmesh.gateways.follower import NodeLocator
+from cellmesh.gateways.local_users import is_trusted_peer
 from cellmesh.gateways.meshtastic.backlog import Backlog
 from cellmesh.gateways.meshtastic.connection import ClientConnection
 from cellmesh.gateways.meshtastic.framing import FramingError, read_payloads
@@ -16,7 +18,7 @@ from cellmesh.gateways.meshtastic.session import Session
 from cellmesh.gateways.meshtastic.waiting_clients import WaitingClients
 from cellmesh.gateways.place_log import PlaceLog
 
-# The Meshtastic protocol cannot carry a token, so no other address is offered.
+# The Meshtastic protocol cannot carry a token, so no other address or user is served.
 LISTEN_ADDRESS = "127.0.0.1"
 # Each client takes up to three of the node's 256 connections, which other programs need too.
 MAX_CLIENT_COUNT = 32
@@ -33,12 +35,23 @@ class MeshtasticServer(socketserver.ThreadingTCPServer):
         self.locator = locator
         self.backlog = Backlog(locator)
         self.waiting_clients = WaitingClients(locator.get_state_path("meshtastic-waiting", "json"))
-        self.place_log = PlaceLog(locator.get_state_path("meshtastic-places", "json"))
+        place_path = locator.get_state_path("meshtastic-places", "json")
+        self.place_log = PlaceLog(place_path, locator.is_mesh_present)
         self.client_semaphore = threading.Semaphore(MAX_CLIENT_COUNT)
         try:
             super().__init__((LISTEN_ADDRESS, port), ConnectionHandler)
         except OSError as error:
             raise InputError(f"cannot listen on port={port}: {error.strerror}") from error
+
+    def verify_request(self, request: Any, client_address: Any) -> bool:
+        try:
+            if is_trusted_peer(self.locator.data_directory, request.getsockname(), client_address):
+                return True
+            reason = "it has ended, or is not from the data directory's owner"
+        except OSError as error:
+            reason = f"its user is unknown: {error}"
+        logger.warning("Refused a connection: %s", reason)
+        return False
 
     def service_actions(self) -> None:
         self.backlog.replace_missing_file()

@@ -24,12 +24,18 @@ def read_state_file(path: Path, state_type: type[State], consequence: str) -> St
         return state_type()
 
 
-def write_state_file(path: Path, state: msgspec.Struct) -> None:
-    """Log a failure. A missing data directory, which a restore may be replacing, is not created."""
+def write_state_file(path: Path, state: msgspec.Struct, is_retry: bool = False) -> bool:
+    """Return whether it was written, and log a failure unless `is_retry`.
+
+    A missing data directory, which a restore may be replacing, is not created.
+    """
     try:
         if not path.parent.is_dir():
             path.parent.mkdir(PRIVATE_DIRECTORY_MODE, exist_ok=True)
             sync_path(path.parent.parent)
         write_private_file(path, msgspec.json.encode(state))
     except OSError as error:
-        logger.warning("Cannot write %s: %s", path, error)
+        if not is_retry:
+            logger.warning("Cannot write %s: %s", path, error)
+        return False
+    return True

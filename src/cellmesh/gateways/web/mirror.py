@@ -85,7 +85,9 @@ class NodeMirror(NodeFollower):
         self.incident_log = IncidentLog(
             open_incident_store(locator), len(locator.read_node_names())
         )
-        self.place_log = PlaceLog(locator.get_state_path("page-places", "json"))
+        self.place_log = PlaceLog(
+            locator.get_state_path("page-places", "json"), locator.is_mesh_present
+        )
         self.pending_place_count = 0
         self._health = Health()
         self._health_monitor: HealthMonitor  # Of the present connection.
