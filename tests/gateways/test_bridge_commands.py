@@ -59,8 +59,8 @@ def test_later_format_is_refused(locator):
     path = locator.get_state_path("mqtt", "sqlite")
     path.parent.mkdir()
     with contextlib.closing(sqlite3.connect(path)) as database:
-        database.execute("PRAGMA user_version = 2")
-    with pytest.raises(InputError, match="format_version=2"), open_bridge(locator, "mqtt"):
+        database.execute("PRAGMA user_version = 3")
+    with pytest.raises(InputError, match="format_version=3"), open_bridge(locator, "mqtt"):
         pass
 
 

@@ -8,6 +8,7 @@ from meshtastic.tcp_interface import TCPInterface
 from msgspec.structs import replace
 from pubsub import pub
 
+from cellmesh.client import requests
 from cellmesh.client.model import Confirmation, LateCells, Position, SentMessage
 from tests.support.gateways import run_gateway
 from tests.support.live_mesh import TIMEOUT_S, wait_until
@@ -64,10 +65,31 @@ def test_emergency_of_dead_radio_is_an_alert_and_its_end_is_a_text(stub_node):
             '[cellmesh] EMERGENCY of ana: "leg broken", last position 39.41000, -121.02000. '
             "It is not in contact."
         )
+        notice = "[earlier] [cellmesh] Next text: sent from 39.50000, -121.00000"
+        assert client.read_text() == notice
         assert client.read_text() == f"[earlier] [!order?, send time?] {longest_text}"
         stub_node.set_view(ana)
         stub_node.set_view(add_emergency(ana, 2, "", active=False))
         assert client.read_text() == "[cellmesh] ana has cleared its emergency"
+
+
+def test_emergency_is_reported_if_the_node_fails_before_it_is_forwarded(stub_node):
+    def fail_once(request):
+        if isinstance(request, requests.GetNode):
+            stub_node.handle_request = lambda request: None
+            raise ConnectionResetError
+
+    with (
+        run_gateway("meshtastic", stub_node.data_directory, "base") as gateway,
+        open_client(gateway) as client,
+    ):
+        client.read_handshake()
+        stub_node.deliver_message(2, "#all", "before")
+        assert client.read_text() == "before"
+        stub_node.handle_request = fail_once
+        stub_node.set_view(add_emergency(stub_node.views[1], 1, "leg broken"))
+        stub_node.deliver_message(2, "#all", "after")
+        assert "EMERGENCY of ana" in client.read_text()
 
 
 def test_expiry_of_a_confirmed_channel_message_is_a_notice(stub_node):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from cellmesh.client.model import Confirmation, Emergency
+from cellmesh.client.model import Confirmation
 from tests.support.gateways import (
     read_line_containing,
     run_gateway,
@@ -28,12 +28,21 @@ def test_long_call_raises_an_emergency_and_arrives_whole(mesh, gateway):
     text = "two trapped at the north gate, one cannot walk"
     assert "implicit ACK" in run_meshtastic_cli(gateway, "--sendtext", f"/SOS {text}", "--ack")
     with mesh.connect("ben") as ben:
-        assert wait_until(lambda: ben.get_node("ana").emergency).value == Emergency(True, text[:40])
+        emergency = wait_until(lambda: ben.get_node("ana").emergency).value
+        assert (emergency.active, emergency.text) == (True, "two trapped at the north gate, one…")
         run_meshtastic_cli(gateway, "--sendtext", "/sos clear", "--ack")
         run_meshtastic_cli(gateway, "--sendtext", "/sosa is here", "--ack")
         wait_until(lambda: not ben.get_node("ana").emergency.value.active)
         expected = [(text, True), ("/sosa is here", False)]
         wait_until(lambda: [(each.text, each.urgent) for each in ben.read_inbox()] == expected)
+
+
+def test_longest_call_to_an_unknown_radio_is_acknowledged_and_arrives_whole(mesh, gateway):
+    start, end = "Engine rolled over. " * 9 + "We are at", "39.37123,-121.09876, come from east"
+    arguments = ("--sendtext", f"/sos {start} {end}", "--dest", "!ce1100ff", "--ack")
+    assert "implicit ACK" in run_meshtastic_cli(gateway, *arguments)
+    with mesh.connect("ben") as ben:
+        wait_until(lambda: [each.text for each in ben.read_inbox()[-2:]] == [f"{start}…", end])
 
 
 def test_order_is_confirmed_and_lists_the_missing_radio(mesh, gateway):

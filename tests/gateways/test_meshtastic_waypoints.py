@@ -96,3 +96,21 @@ def test_new_connection_gets_a_dead_radios_place_and_a_deletion_that_it_missed(s
     deletion_packet, deletion = read_first_waypoint()
     assert (deletion.id, deletion.expire) == (waypoint.id, 1)
     assert deletion_packet.id != packet.id
+
+
+def test_earlier_version_counts_once_the_node_vouches_for_it(stub_node):
+    def set_cell(cell):
+        stub_node.set_view(replace(stub_node.views[1], places={"place_0": cell}))
+
+    hazard = create_place_cell(1, "Snag", (39.37, -121.02))
+    set_cell(hazard)
+    with (
+        run_gateway("meshtastic", stub_node.data_directory, "base") as gateway,
+        open_client(gateway) as client,
+    ):
+        client.read_handshake()
+        assert read_waypoint(client)[1].expire > 1
+        set_cell(create_place_cell(2, ""))
+        assert read_waypoint(client)[1].expire == 1
+        set_cell(hazard)  # The whole mesh was restored.
+        assert read_waypoint(client)[1].expire > 1

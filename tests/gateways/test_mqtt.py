@@ -175,17 +175,17 @@ def test_request_survives_a_kill_while_the_node_is_down(stub_node, gateway, clie
     stub_node.stop()
     for _ in range(2):
         client.publish("send/a", {"recipient": "ana", "text": "once"})
-    client.publish("send/b", {"recipient": "ana", "text": "first", "urgent": True})
+    client.publish("send/b", {"recipient": "ana", "text": "second", "urgent": True})
     client.wait_for_json("sent/b", state="queued")
     gateway.kill()
     stub_node.start()
     gateway.start()
-    client.wait_for_json("sent/a", state="pending")
-    stub_node.set_message_state(0, "delivered")
-    stub_node.set_message_state(1, "acknowledged", is_expired=True)
+    client.wait_for_json("sent/b", state="pending")
+    stub_node.set_message_state(1, "delivered")
+    stub_node.set_message_state(0, "acknowledged", is_expired=True)
     client.wait_for_json("sent/b", state="delivered")
     client.wait_for_json("sent/a", state="expired")
-    assert list_sent_texts(stub_node) == ["first", "once"]
+    assert list_sent_texts(stub_node) == ["once", "second"]
 
 
 def test_request_stays_with_the_broker_until_it_is_on_disk(stub_node, gateway, client):

@@ -137,7 +137,8 @@ def test_gateway_restart_sends_what_it_missed(stub_node, gateway, user):
     gateway.start()
 
     user.wait_for_chat(texts[-1])
-    assert user.list_chat_texts()[1:] == texts
+    _, notice, *inbox_texts = user.list_chat_texts()
+    assert (notice.startswith("The gateway was disconnected"), inbox_texts) == (True, texts)
     user.wait_for_event(lambda event: find_detail(event, "emergency").get("cancel") == "true")
     assert wait_for_sent_messages(stub_node, 1) == [("#all", "Dana: queued", False)]
 
@@ -277,8 +278,8 @@ def test_places_in_both_directions(tmp_path, server):
         gateway.stop()
         ben.delete_place("DP 1")
         gateway.start()  # taky still holds the deleted markers, and sends them again.
-        deletion = user.wait_for_event(lambda event: event.etype == "t-x-d-d")
-        assert find_detail(deletion, "link")["uid"] == point.uid
+        for uid in (point.uid, "m1", "s1"):
+            user.wait_for_deletion(uid)
         user.send_text(format_shape("s5", "u-d-f", "Last", ring))
         wait_until(lambda: "Last" in get_imported_places())
         assert set(get_imported_places()) == {"Box", "Last"}

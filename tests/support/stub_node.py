@@ -73,6 +73,7 @@ class StubNode:
         self.inbox = []
         self.sent_messages = []
         self.max_urgent_count = math.inf
+        self.handle_request = lambda request: None  # It may raise `InputError` as the refusal.
         self.handle_list_request = lambda: None  # Runs before the response is sent.
         self._lock = threading.RLock()
         self._connections = []
@@ -170,14 +171,15 @@ class StubNode:
                 with self._lock:
                     try:
                         response = {"result": self._get_result(request)}
-                    except InputError:
-                        response = {"error": requests.Error("refused", f"no record: {request}")}
+                    except InputError as error:
+                        response = {"error": requests.Error("refused", f"{error}: {request}")}
                     self._send_lines(connection, response)
                     if isinstance(request, requests.Subscribe) and "error" not in response:
                         self._topics_by_subscriber[connection] = request.topics
                         self._send_lines(connection, *self.inbox[request.after_cursor :])
 
     def _get_result(self, request):
+        self.handle_request(request)
         match request:
             case requests.GetInfo():
                 view = self.views[0]

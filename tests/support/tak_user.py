@@ -110,6 +110,11 @@ class TakUser:
     def wait_for_chat(self, text):
         return self.wait_for_event(lambda each: each.etype == "b-t-f" and text in get_remarks(each))
 
+    def wait_for_deletion(self, uid):
+        self.wait_for_event(
+            lambda event: event.etype == "t-x-d-d" and find_detail(event, "link")["uid"] == uid
+        )
+
     def list_chat_texts(self):
         """Like ATAK, keep one for each message ID, which is the last part of the UID."""
         chats = [event for event in self.events if isinstance(event.detail, GeoChat)]

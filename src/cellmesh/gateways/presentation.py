@@ -19,6 +19,8 @@ from cellmesh.client.model import (
 # C0 and C1 controls, and the two code points that XML 1.0 excludes.
 CONTROL_CHARACTER_PATTERN = re.compile("[\x00-\x1f\x7f-\x9f\ufffe\uffff]")
 MIN_REPORTED_DELAY_S = 60
+NOTICE_PREFIX = "[cellmesh]"
+ELLIPSIS = "\N{HORIZONTAL ELLIPSIS}"
 
 
 def replace_control_characters(text: str) -> str:
@@ -29,16 +31,28 @@ def truncate_text(text: str, max_size_bytes: int) -> str:
     return text.encode()[:max_size_bytes].decode(errors="ignore")
 
 
+def shorten_text(text: str, max_size_bytes: int) -> str:
+    """Mark a cut, and make it between words if possible: part of a number is another number."""
+    if len(text.encode()) <= max_size_bytes:
+        return text
+    start = truncate_text(text, max_size_bytes - len(ELLIPSIS.encode()))
+    words = text[: len(start) + 1].rpartition(" ")[0].rstrip()
+    return (words if len(words) >= len(start) // 2 else start) + ELLIPSIS
+
+
+def wrap_longitude(longitude: float) -> float:
+    return math.remainder(longitude, 360)
+
+
 def format_position(position: Position) -> str:
     return f"{position.latitude:.5f}, {position.longitude:.5f}"
 
 
 def compute_centre(place: Place) -> Position:
-    """Return the mean of its points."""
-    return Position(
-        fmean(each.latitude for each in place.points),
-        fmean(each.longitude for each in place.points),
-    )
+    """Return the mean of its points, which may lie on both sides of longitude 180."""
+    origin = place.points[0].longitude
+    offset = fmean(wrap_longitude(each.longitude - origin) for each in place.points)
+    return Position(fmean(each.latitude for each in place.points), wrap_longitude(origin + offset))
 
 
 def describe_unverified_values(status: str | None, position: Position | None) -> str:
@@ -92,9 +106,13 @@ def describe_delay(message: InboxMessage) -> str | None:
     if message.delay_s is None:
         warnings.append("send time unknown")
     elif message.delay_s >= MIN_REPORTED_DELAY_S:
-        hours, minutes = divmod(math.ceil(message.delay_s / 60), 60)
-        warnings.append(f"delayed {hours} h {minutes} min" if hours else f"delayed {minutes} min")
+        warnings.append(format_delay(message.delay_s))
     return ", ".join(warnings) or None
+
+
+def format_delay(delay_s: float) -> str:
+    hours, minutes = divmod(math.ceil(delay_s / 60), 60)
+    return f"delayed {hours} h {minutes} min" if hours else f"delayed {minutes} min"
 
 
 def format_timestamp(timestamp: float | None) -> str | None:

@@ -3,14 +3,15 @@
 import contextlib
 import fcntl
 import hashlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
 from msgspec.structs import replace
 from yarl import URL
 
+from cellmesh.client.model import Version
 from cellmesh.errors import InputError
 from cellmesh.gateways.bridge.feed import Feed
-from cellmesh.gateways.bridge.items import Alert, Item
+from cellmesh.gateways.bridge.items import Alert, Item, Marker
 from cellmesh.gateways.bridge.outage_log import OutageLog
 from cellmesh.gateways.bridge.reader import NodeReader
 from cellmesh.gateways.bridge.store import BridgeStore
@@ -22,14 +23,17 @@ from cellmesh.storage.files import create_private_directory
 
 RECONNECT_INTERVAL_S = 1.0
 SERVER_TIMEOUT_S = 30.0
+PING_INTERVAL_S = 15
 
 
 class Bridge:
     def __init__(self, locator: NodeLocator, kind: str) -> None:
         self.locator = locator
-        self.feed = Feed(BridgeStore(locator.get_state_path(kind, "sqlite")))
+        store = BridgeStore(locator.get_state_path(kind, "sqlite"), locator.is_mesh_present)
+        self.feed = Feed(store)
         self.writer = NodeWriter(locator, self.feed)
-        self._place_log = PlaceLog(locator.get_state_path(f"{kind}-places", "json"))
+        place_path = locator.get_state_path(f"{kind}-places", "json")
+        self._place_log = PlaceLog(place_path, locator.is_mesh_present)
         self.reader = NodeReader(locator, self.feed, self._place_log, self.writer.wake)
         self.reader.update_markers()
         self._disk_log = OutageLog("the disk")
@@ -37,39 +41,54 @@ class Bridge:
     def save_state(self) -> bool:
         """Return whether every change is on disk. The others stay buffered."""
         try:
-            self.feed.store.flush()
+            with self.feed.lock:  # Changes under one hold of the lock are one transaction.
+                self.feed.store.flush()
         except InputError as error:
             self._disk_log.report_failure(error)
             return False
         self._disk_log.report_recovery()
         return True
 
-    def confirm_items(self, items: Iterable[Item]) -> None:
+    def confirm_items(self, items: list[Item]) -> None:
         self.feed.confirm_items(items)
         self.save_state()
 
-    def dismiss_last_known(self, name: str) -> None:
+    def dismiss_last_known(self, name: str, version: Version | None = None) -> None:
         """Dismiss the emergency of the radio `name`, or else the last known places of that name.
 
-        Raise `InputError` if there is none, or if the node vouches for it.
+        Only what the client can have seen is dismissed: `version`, or by default what the server
+        has confirmed. Raise `InputError` if there is none, or if the node vouches for it.
         """
         lookup_key = get_lookup_key(name)
         with self.feed.lock:
-            for alert in self.feed.list_items(Alert):
-                if alert.is_set and get_lookup_key(alert.name) == lookup_key:
-                    if not alert.is_last_known:
-                        raise InputError(f"{alert.name} is in contact, so only it can clear that")
-                    self.feed.set_item(replace(alert, is_dismissed=True))
-                    return
-        places = [
-            each
-            for each in self._place_log.list_places()
-            if each.is_last_known and get_lookup_key(each.place.name) == lookup_key
-        ]
-        if not places:
-            raise InputError(f"{name[:80]!r} names no emergency and no last known place")
-        for place in places:
-            self._place_log.dismiss_place(*place.key)
+            items: list[Alert | Marker] = [
+                each
+                for each in self.feed.list_items(Alert)
+                if each.is_set and get_lookup_key(each.name) == lookup_key
+            ]
+            if any(isinstance(each, Alert) and not each.is_last_known for each in items):
+                raise InputError(f"{name} is in contact, so only it can clear that")
+            items = items or [
+                each
+                for each in self.feed.list_items(Marker)
+                if each.is_active
+                and each.logged.is_last_known
+                and get_lookup_key(each.logged.place.name) == lookup_key
+            ]
+            if not items:
+                raise InputError(f"{name[:80]!r} names no emergency and no last known place")
+            named_items = [
+                each
+                for each in items
+                if (each.version == version if version else self.feed.is_shown(each))
+            ]
+            if not named_items:
+                raise InputError(f"{name[:80]!r} has changed since the request was made")
+            for item in named_items:
+                if isinstance(item, Alert):
+                    self.feed.set_item(replace(item, is_dismissed=True))
+                else:
+                    self._place_log.dismiss_place(*item.logged.key, item.version)
         self.reader.update_markers()
 
 

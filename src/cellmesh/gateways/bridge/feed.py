@@ -2,16 +2,31 @@
 
 import threading
 from collections.abc import Callable, Iterable
-from typing import TypeVar
+from typing import TypeVar, cast
 
-from cellmesh.gateways.bridge.items import Alert, Entry, Eviction, Item, Request
-from cellmesh.gateways.bridge.store import BridgeStore, Forwarded, Record
+from cellmesh.gateways.bridge.items import (
+    Alert,
+    Entry,
+    Eviction,
+    Forwarded,
+    Item,
+    Marker,
+    Outage,
+    PrivateRecord,
+    Record,
+    Request,
+    ServerContact,
+    Shown,
+)
+from cellmesh.gateways.bridge.store import BridgeStore
 
 # Of forwarded inbox entries, and of finished requests. It is below mosquitto's default queue of
 # 1,000 messages, so a new subscriber gets all of them.
 HISTORY_SIZE = 500
+MAX_OUTAGE_COUNT = 10
+CONTACT_STORE_INTERVAL_S = 10
 
-ItemT = TypeVar("ItemT", bound=Item)
+ItemT = TypeVar("ItemT", bound=Item | PrivateRecord)
 
 
 class Feed:
@@ -21,15 +36,15 @@ class Feed:
         self.store = store
         self.lock = threading.RLock()
         self.handle_change: Callable[[], object] = lambda: None  # Must not block.
-        self._items: dict[type, dict[str, Item]] = {}
+        # The lookup keys of the nodes and channels that the node knows, or has lost at a restart.
+        self.recipient_keys: frozenset[str] = frozenset()
+        self._items: dict[type, dict[str, Item | PrivateRecord]] = {}
         self._changes: dict[str, Item] = {}
-        self._forwarded_keys: set[str] = set()
         self._added_entry_keys: set[str] = set()
         for record in store.read_records():
-            if isinstance(record, Forwarded):
-                self._forwarded_keys.add(record.key)
-            else:
-                self._get_table(type(record))[record.key] = record
+            self._get_table(type(record))[record.key] = record
+        # As in `ServerContact`, but current. A request that arrives now was made after it.
+        self.contact_time = next((each.time for each in self.list_items(ServerContact)), None)
 
     def get_item(self, item_type: type[ItemT], key: str) -> ItemT | None:
         with self.lock:
@@ -50,6 +65,39 @@ class Feed:
                 self.store.set_record(item.key, item)
             self.handle_change()
 
+    def set_record(self, record: PrivateRecord) -> None:
+        with self.lock:
+            table = self._get_table(type(record))
+            if table.get(record.key) != record:
+                table[record.key] = record
+                self.store.set_record(record.key, record)
+
+    def remove_record(self, record: Record) -> None:
+        with self.lock:
+            del self._items[type(record)][record.key]
+            self.store.set_record(record.key, None)
+
+    def record_contact(self, start_time: float) -> None:
+        """Call when the server has answered a request that was sent at Unix time `start_time`."""
+        with self.lock:
+            self.contact_time = start_time
+            stored = self.list_items(ServerContact)
+            if not stored or abs(start_time - stored[0].time) >= CONTACT_STORE_INTERVAL_S:
+                self.set_record(ServerContact(start_time))
+
+    def record_outage(self, end_time: float) -> None:
+        """Call at a connection, if the server has kept nothing since the last contact."""
+        with self.lock:
+            if self.contact_time is not None:
+                outages = self.list_items(Outage)
+                is_extension = outages and outages[-1].end_time == self.contact_time
+                start_time = outages[-1].start_time if is_extension else self.contact_time
+                self.set_item(Outage(start_time, end_time))
+            self.contact_time = end_time
+            self.set_record(ServerContact(end_time))
+            for outage in self.list_items(Outage)[:-MAX_OUTAGE_COUNT]:
+                self._evict_item(outage)
+
     def add_entries(self, entries: list[Entry]) -> None:
         """Skip repeats, and the forwarded entries that precede the history."""
         with self.lock:
@@ -60,23 +108,37 @@ class Feed:
                 self._added_entry_keys.add(entry.key)
 
     def is_forwarded(self, entry: Entry) -> bool:
-        return entry.key in self._forwarded_keys
+        return self.get_item(Forwarded, entry.key) is not None
+
+    def record_shown(self, items: Iterable[Item]) -> None:
+        """Call at the server's confirmation, before the next request is read from it.
+
+        A request that the server sent earlier cannot refer to `items`.
+        """
+        for item in items:
+            if isinstance(item, Alert | Marker) and item.is_active:
+                self.set_record(Shown(item.key, item.version))
+
+    def is_shown(self, item: Alert | Marker) -> bool:
+        shown = Shown(item.key, item.version)
+        return self.get_item(Shown, shown.key) == shown
 
     def take_changes(self, include_unchanged: bool = False) -> list[Item]:
         """Return alerts first."""
         with self.lock:
             items, self._changes = self._changes, {}
             if include_unchanged:
-                items = {k: v for table in self._items.values() for k, v in table.items()} | items
+                tables = (table for kind, table in self._items.items() if issubclass(kind, Item))
+                items = {k: cast(Item, v) for table in tables for k, v in table.items()} | items
         return sorted(items.values(), key=lambda item: not isinstance(item, Alert))
 
-    def confirm_items(self, items: Iterable[Item]) -> None:
+    def confirm_items(self, items: list[Item]) -> None:
         """Record that the server has `items`, and evict what exceeds the history."""
         with self.lock:
+            self.record_shown(items)
             for item in items:
-                if isinstance(item, Entry) and not self.is_forwarded(item):
-                    self._forwarded_keys.add(item.key)
-                    self.store.set_record(item.key, Forwarded(item.key))
+                if isinstance(item, Entry):
+                    self.set_record(Forwarded(item.key))
             for entry in self.list_items(Entry)[:-HISTORY_SIZE]:
                 if self.is_forwarded(entry):
                     self._evict_item(entry)
@@ -84,10 +146,12 @@ class Feed:
             for request in finished[:-HISTORY_SIZE]:
                 if request.key not in self._changes:
                     self._evict_item(request)
-                    self.store.set_record(request.key, None)
 
-    def _evict_item(self, item: Entry | Request) -> None:
-        del self._items[type(item)][item.key]
+    def _evict_item(self, item: Entry | Request | Outage) -> None:
+        if isinstance(item, Entry):
+            del self._items[Entry][item.key]
+        else:
+            self.remove_record(item)
         self._changes[item.key] = Eviction(item)
         self.handle_change()
 

@@ -4,7 +4,7 @@ from typing import Any, Literal
 
 from msgspec import Struct
 
-from cellmesh.client.model import CellName, InboxItem, Position, Version
+from cellmesh.client.model import CellName, CellWrite, InboxItem, Position, Version
 from cellmesh.gateways.place_log import LoggedPlace
 from cellmesh.gateways.presentation import get_inbox_key
 
@@ -73,19 +73,89 @@ class Marker(Struct, frozen=True):
         return f"place/{self.logged.owner_address}/{self.logged.place.place_id}"
 
     @property
+    def version(self) -> Version:
+        return self.logged.version
+
+    @property
     def is_active(self) -> bool:
         return not (self.logged.is_deleted or self.logged.is_dismissed)
 
 
+class Shown(Struct, frozen=True, tag="shown"):
+    """The server has confirmed this version of an alert or a marker, so a client may dismiss it."""
+
+    item_key: str
+    version: Version
+
+    @property
+    def key(self) -> str:
+        return f"shown/{self.item_key}"
+
+
 class PlaceImport(Struct, frozen=True, tag="place_import"):
-    """One of the node's own places came from the server, in an event of `event_time`."""
+    """One of the node's own places came from the server. Format 1 has only two fields."""
 
     place_id: int
-    event_time: float
+    event_time: float  # Up to this time, format 1 has seen every event.
+    uid: str = ""
+    event_type: str = ""
+    event_ids: tuple[str, ...] = ()  # Of its newest events, which the server may repeat.
+    base_key: str | None = None  # The place's `change_key` when the newest event arrived.
 
     @property
     def key(self) -> str:
         return f"import/{self.place_id}"
+
+
+class ServerContact(Struct, frozen=True, tag="server_contact"):
+    """The gateway has got all that the server had for it at this Unix time."""
+
+    time: float
+
+    @property
+    def key(self) -> str:
+        return "server_contact"
+
+
+class Outage(Struct, frozen=True, tag="outage"):
+    """Between these Unix times, the gateway may have missed what the server does not store."""
+
+    start_time: float
+    end_time: float
+
+    @property
+    def key(self) -> str:
+        return f"outage/{self.start_time}"
+
+
+class Delivery(Struct, frozen=True, tag="delivery"):
+    """A publication whose acknowledgement the broker may lack."""
+
+    digest: str  # Of its packet identifier, topic and payload.
+    request_id: str
+
+    @property
+    def key(self) -> str:
+        return f"delivery/{self.digest}"
+
+
+class RetainedRequest(Struct, frozen=True, tag="retained_request"):
+    """The broker repeats this request at each connection, since the gateway may not clear it."""
+
+    topic: str
+    request_id: str
+
+    @property
+    def key(self) -> str:
+        return f"retained/{self.topic}"
+
+
+class DeliverySalt(Struct, frozen=True, tag="delivery_salt"):
+    value: str
+
+    @property
+    def key(self) -> str:
+        return "delivery_salt"
 
 
 class Entry(Struct, frozen=True):
@@ -94,6 +164,12 @@ class Entry(Struct, frozen=True):
     @property
     def key(self) -> str:
         return "inbox/" + get_inbox_key(self.inbox_item).replace("/", "-")
+
+
+class Forwarded(Struct, frozen=True, tag="forwarded"):
+    """The server has confirmed the inbox entry with `key`."""
+
+    key: str
 
 
 class Message(Struct, frozen=True, tag="message", forbid_unknown_fields=True):
@@ -128,20 +204,39 @@ class Request(Struct, frozen=True, tag="request"):
     error: str | None = None
     message_id: str | None = None
     is_finished: bool = False
+    sequence: int = 0  # The order of arrival. Equal ones have the order of the store.
+    queued_at: float | None = None  # The earliest Unix time at which the client made it, if known.
+    received_at: float | None = None
+    inbox_id: str | None = None  # Of the disk on which the node has stored the message.
+    write: CellWrite | None = None  # Of a place, at its last execution.
 
     @property
     def key(self) -> str:
         return f"request/{self.request_id}"
 
+    @property
+    def is_urgent(self) -> bool:
+        return isinstance(self.action, Message) and self.action.urgent
+
+    @property
+    def author_names(self) -> frozenset[str]:
+        """A TAK user's UID and callsign. It is empty if the author may be any client."""
+        return frozenset(filter(None, self.reply_to) if len(self.reply_to) > 1 else ())
+
 
 class Eviction(Struct, frozen=True):
     """`item` has left the history."""
 
-    item: Entry | Request
+    item: Entry | Request | Outage
 
     @property
     def key(self) -> str:
         return self.item.key
 
 
-Item = NodeStatus | Radio | Alert | Marker | PlaceImport | Entry | Request | Eviction
+Item = NodeStatus | Radio | Alert | Marker | Entry | Request | Outage | Eviction
+# What only the gateway itself reads.
+PrivateRecord = (
+    Forwarded | Shown | PlaceImport | ServerContact | Delivery | DeliverySalt | RetainedRequest
+)
+Record = Alert | Request | Outage | PrivateRecord

@@ -25,6 +25,7 @@ from cellmesh.gateways.bridge.outage_log import OutageLog
 from cellmesh.gateways.follower import InboxPosition, NodeFollower, NodeLocator
 from cellmesh.gateways.place_log import PlaceLog
 from cellmesh.gateways.presentation import convert_age_to_timestamp, get_emergency_cell
+from cellmesh.scenario.names import get_lookup_key
 
 RADIO_CELL_NAMES: tuple[CellName, ...] = ("display_name", "position", "telemetry", "status")
 
@@ -44,10 +45,12 @@ class NodeReader(NodeFollower):
         self._place_revision = -1
         self._handle_write = handle_write
         self._speed = 1.0
+        self._listed_keys: frozenset[str] = frozenset()  # The recipients in the last list.
         self._outage_log = OutageLog(f"node {locator.node_name!r}")
 
     def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
         self._speed = info.speed
+        self._listed_keys = frozenset()
         self.handle_timer(node)
         self._feed.set_item(NodeStatus(is_connected=True))
         self._outage_log.report_recovery()
@@ -74,6 +77,7 @@ class NodeReader(NodeFollower):
         views = node.list_nodes()
         for view in views:
             self._update_radio(view, request_time_s)
+        self._update_recipients(views)
         names = {view.name for view in views}
         for radio in self._feed.list_items(Radio):
             if radio.name not in names:
@@ -93,10 +97,11 @@ class NodeReader(NodeFollower):
             if log.revision == self._place_revision:
                 return
             self._place_revision = log.revision
+            places = log.list_deletions() + log.list_places(include_dismissed=True)
             markers = {
                 each.key: Marker(replace(each.logged, is_dismissed=True))
                 for each in self._feed.list_items(Marker)
-            } | {each.key: each for each in map(Marker, log.list_deletions() + log.list_places())}
+            } | {each.key: each for each in map(Marker, places)}
             for marker in markers.values():
                 self._feed.set_item(marker)
 
@@ -109,6 +114,13 @@ class NodeReader(NodeFollower):
                 info.inbox_id, last_item.cursor, last_item.received_at
             )
         return super()._resume_subscription(node, info)
+
+    def _update_recipients(self, views: list[NodeView]) -> None:
+        """A name that vanishes between two connections may only have been lost with a disk."""
+        names = {name for view in views for name in (view.name, view.roster_name, *view.channels)}
+        keys = frozenset(get_lookup_key(name) for name in names if name)
+        self._feed.recipient_keys = (self._feed.recipient_keys - self._listed_keys) | keys
+        self._listed_keys = keys
 
     def _update_radio(self, view: NodeView, request_time_s: float) -> None:
         old_radio = self._feed.get_item(Radio, f"radio/{view.name}")

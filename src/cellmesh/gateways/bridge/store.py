@@ -3,33 +3,25 @@
 import contextlib
 import sqlite3
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import msgspec
 
 from cellmesh.errors import InputError
-from cellmesh.gateways.bridge.items import Alert, PlaceImport, Request
+from cellmesh.gateways.bridge.items import Record
 from cellmesh.gateways.web.database import open_database
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 TABLE_DEFINITIONS = ("records (key TEXT PRIMARY KEY, value BLOB NOT NULL)",)
-
-
-class Forwarded(msgspec.Struct, frozen=True, tag="forwarded"):
-    """The server has confirmed the inbox entry with `key`."""
-
-    key: str
-
-
-Record = Alert | PlaceImport | Request | Forwarded
 
 
 class BridgeStore:
     """Changes are buffered until a `flush` succeeds. Threads may share it."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, is_mesh_present: Callable[[], bool]) -> None:
         self._path = path
+        self._is_mesh_present = is_mesh_present
         self._lock = threading.Lock()
         self._changes: dict[str, Record | None] = {}
 
@@ -44,11 +36,17 @@ class BridgeStore:
         with self._lock:
             self._changes[key] = record
 
+    def is_buffered(self, key: str) -> bool:
+        with self._lock:
+            return key in self._changes
+
     def flush(self) -> None:
         """Raise `InputError` if the file cannot be written."""
         with self._lock:
             if not self._changes:
                 return
+            if not self._is_mesh_present():
+                raise InputError(f"{self._path.parents[1]} no longer holds this mesh")
             with self._open_database() as database:
                 for key, record in self._changes.items():
                     if record is None:
@@ -64,7 +62,15 @@ class BridgeStore:
     @contextlib.contextmanager
     def _open_database(self) -> Iterator[sqlite3.Connection]:
         try:
+            self._upgrade_format()
             with open_database(self._path, FORMAT_VERSION, TABLE_DEFINITIONS) as database:
                 yield database
         except (OSError, sqlite3.Error, msgspec.DecodeError) as error:
             raise InputError(f"cannot use {self._path}: {error}") from error
+
+    def _upgrade_format(self) -> None:
+        """Every record of format 1 is valid in format 2. A restore may bring such a file back."""
+        if self._path.is_file():
+            with contextlib.closing(sqlite3.connect(self._path, timeout=1)) as database:
+                if database.execute("PRAGMA user_version").fetchone() == (1,):
+                    database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")

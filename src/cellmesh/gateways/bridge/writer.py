@@ -1,22 +1,28 @@
-"""Passes queued requests to the node, and follows each message to its final state."""
+"""Passes queued requests to the node in each author's order, and follows them to a final state."""
 
 import contextlib
 import logging
 import threading
+import time
 
 from msgspec.structs import replace
 
 from cellmesh.client import NodeClient, RequestRefusedError, UnavailableError
-from cellmesh.client.model import Position, SentMessage
+from cellmesh.client.model import Position
+from cellmesh.gateways.bridge.actions import (
+    execute_request,
+    follow_request,
+    is_temporary_refusal,
+)
 from cellmesh.gateways.bridge.feed import Feed
-from cellmesh.gateways.bridge.items import Message, PlaceDeletion, PlaceWrite, Request
+from cellmesh.gateways.bridge.items import Marker, Message, PlaceDeletion, Request
 from cellmesh.gateways.follower import NodeLocator
+from cellmesh.scenario.names import get_lookup_key
 
 RETRY_INTERVAL_S = 1.0
 MAX_QUEUED_COUNT = 1000
-# The API has one error code for all refusals. These two end by themselves.
-RING_FULL_TEXT = "the ring is full"
-URGENT_LIMIT_TEXT = "this one is allowed in"
+# In mesh seconds from a boot. By then a node has heard, or reported gone, every other.
+MAX_RECOVERY_DURATION_S = 900
 
 logger = logging.getLogger(__name__)
 
@@ -42,9 +48,15 @@ class NodeWriter:
                 return
             requests = self._feed.list_items(Request)
             queued_count = sum(each.state == "queued" for each in requests)
+            request = replace(
+                request,
+                sequence=1 + max((each.sequence for each in requests), default=0),
+                queued_at=self._feed.contact_time,
+                received_at=time.time(),
+            )
             if request.error:
                 request = _refuse_request(request, request.error)
-            elif queued_count >= MAX_QUEUED_COUNT and not _is_urgent(request):
+            elif queued_count >= MAX_QUEUED_COUNT and not request.is_urgent:
                 request = _refuse_request(request, f"{MAX_QUEUED_COUNT} requests are queued")
             self._feed.set_item(request)
         self.wake()
@@ -72,77 +84,61 @@ class NodeWriter:
                 logger.exception("Cannot write to node %r", self._locator.node_name)
 
     def _advance_requests(self, node: NodeClient, requests: list[Request]) -> None:
-        is_ring_full = False
-        for request in sorted(requests, key=lambda each: not _is_urgent(each)):
-            if isinstance(request.action, PlaceWrite | PlaceDeletion):
-                self._feed.set_item(_write_place(node, request, request.action))
+        queued_requests, info = [], node.get_info()
+        for request in requests:
+            if request.state != "queued":
+                self._feed.set_item(request := follow_request(node, info, request))
+            if request.state == "queued":
+                queued_requests.append(request)
+        waiting_requests: list[Request] = []
+        for request in _sort_requests(queued_requests):
+            if any(_is_ordered_pair(each, request) for each in waiting_requests):
                 continue
-            if request.message_id:
-                request = _follow_request(node, request)
-            if request.state == "queued" and not is_ring_full:
-                try:
-                    request = _apply_state(request, _send_message(node, request))
-                except RequestRefusedError as error:
-                    is_ring_full = str(error).startswith(RING_FULL_TEXT)
-                    if not is_ring_full:
-                        request = _refuse_request(request, str(error))
-            self._feed.set_item(request)
+            try:
+                self._feed.set_item(execute_request(node, info, request))
+            except RequestRefusedError as error:
+                if is_temporary_refusal(error):  # No author may take the room that appears next.
+                    waiting_requests.append(replace(request, reply_to=()))
+                elif info.uptime_s < MAX_RECOVERY_DURATION_S and self._was_known(request, error):
+                    waiting_requests.append(request)
+                else:
+                    self._feed.set_item(_refuse_request(request, str(error)))
+
+    def _was_known(self, request: Request, error: RequestRefusedError) -> bool:
+        """Return whether the node lacks something that it had, and may get back from the mesh."""
+        match request.action:
+            case Message(recipient=recipient) if str(error).startswith("unknown "):
+                return get_lookup_key(recipient) in self._feed.recipient_keys
+            case PlaceDeletion(name=name, place_id=place_id):
+                return request.write is not None or any(
+                    each.is_active
+                    and each.logged.owner_address == self._locator.address
+                    and (each.logged.place.place_id == place_id or each.logged.place.name == name)
+                    for each in self._feed.list_items(Marker)
+                )
+        return False
 
 
-def _is_urgent(request: Request) -> bool:
-    return isinstance(request.action, Message) and request.action.urgent
+def _sort_requests(requests: list[Request]) -> list[Request]:
+    """An urgent message overtakes other authors' requests, behind its own author's earlier ones."""
+    urgent_requests: dict[frozenset[str], Request] = {}  # The newest of each author.
+    requests = sorted(requests, key=lambda each: each.sequence)
+    ranks = {}
+    for request in reversed(requests):
+        if request.is_urgent:
+            urgent_requests.setdefault(request.author_names, request)
+        is_promoted = any(_is_ordered_pair(request, each) for each in urgent_requests.values())
+        ranks[request.key] = not is_promoted
+    return sorted(requests, key=lambda each: ranks[each.key])
+
+
+def _is_ordered_pair(first: Request, second: Request) -> bool:
+    """Return whether they may have one author, and both are messages or both concern places."""
+    names = (first.author_names, second.author_names)
+    is_same_kind = isinstance(first.action, Message) == isinstance(second.action, Message)
+    return is_same_kind and not (all(names) and names[0].isdisjoint(names[1]))
 
 
 def _refuse_request(request: Request, reason: str) -> Request:
     logger.warning("Refused a request from %r: %r", request.reply_to[-1], reason)
     return replace(request, state="refused", error=reason, is_finished=True)
-
-
-def _write_place(node: NodeClient, request: Request, action: PlaceWrite | PlaceDeletion) -> Request:
-    try:
-        if isinstance(action, PlaceWrite):
-            node.set_place(action.name, action.points, note=action.note, place_id=action.place_id)
-        else:
-            node.delete_place(action.name, action.place_id)
-    except RequestRefusedError as error:
-        return _refuse_request(request, str(error))
-    return replace(request, state="pending", is_finished=True)
-
-
-def _send_message(node: NodeClient, request: Request) -> SentMessage:
-    """Over the node's limit on urgent messages, send an ordinary one."""
-    message = request.action
-    assert isinstance(message, Message)
-    arguments = (message.recipient, message.text, request.request_id)
-    try:
-        return node.send_message(*arguments, urgent=message.urgent, confirm=message.confirm)
-    except RequestRefusedError as error:
-        # An attempt whose response was lost may have sent it as an ordinary one.
-        is_limited = URGENT_LIMIT_TEXT in str(error) or str(error).startswith("idempotency_key=")
-        if not (message.urgent and is_limited):
-            raise
-    return node.send_message(*arguments, confirm=message.confirm)
-
-
-def _follow_request(node: NodeClient, request: Request) -> Request:
-    """Queue a message again if the node has lost its only copy with its disk."""
-    assert request.message_id is not None
-    try:
-        return _apply_state(request, node.get_sent_message(request.message_id))
-    except RequestRefusedError:
-        if request.state == "pending":
-            return replace(request, state="queued", message_id=None)
-        return replace(request, is_finished=True)
-
-
-def _apply_state(request: Request, message: SentMessage) -> Request:
-    has_receipt = message.confirmation is not None or not message.recipient.startswith("#")
-    final_states = ("delivered",) if has_receipt else ("acknowledged", "delivered")
-    assert isinstance(request.action, Message)
-    return replace(
-        request,
-        action=replace(request.action, urgent=message.urgent),
-        state="expired" if message.is_expired else message.state,
-        message_id=message.message_id,
-        is_finished=message.is_expired or message.state in final_states,
-    )

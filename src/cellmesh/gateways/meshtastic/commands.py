@@ -3,7 +3,7 @@
 import contextlib
 import time
 from collections.abc import Iterator, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 from google.protobuf.message import DecodeError
 
@@ -20,7 +20,7 @@ from cellmesh.gateways.meshtastic.schema import (
 from cellmesh.gateways.meshtastic.text_commands import TextCommand, parse_command
 from cellmesh.gateways.meshtastic.translation import format_node_id, get_node_number
 from cellmesh.gateways.meshtastic.waypoints import ICONS, NEVER_EXPIRY_TIME
-from cellmesh.gateways.presentation import truncate_text
+from cellmesh.gateways.presentation import ELLIPSIS, shorten_text
 from cellmesh.protocol.values import (
     MAX_EMERGENCY_SIZE_BYTES,
     MAX_MESSAGE_SIZE_BYTES,
@@ -51,47 +51,60 @@ def convert_errors_to_refusals() -> Iterator[None]:
         raise PacketRefusedError(RoutingError.BAD_REQUEST, str(error)) from error
 
 
-def execute_packet(node: NodeClient, packet: Any, channels: Sequence[str] | None) -> Write | None:
-    """Return the write that the `MeshPacket` caused, if any. `channels` are the handshake's."""
+class Outcome(NamedTuple):
+    write: Write | None  # The one whose state answers the packet.
+    warning: str | None = None  # Set if the node did less than the packet requested.
+
+
+def execute_packet(node: NodeClient, packet: Any, channels: Sequence[str] | None) -> Outcome:
+    """An error means that the `MeshPacket` had no known effect. `channels` are the handshake's."""
     port_number = packet.decoded.portnum
     if command := parse_command(packet):
         return _execute_command(node, packet, command, channels)
     if port_number in TEXT_PORT_NUMBERS:
-        return _send_text(node, packet, channels)
+        message = _send_text(node, packet, channels)
+        is_limited = port_number == PortNumber.ALERT_APP and not message.urgent
+        return Outcome(message, ALERT_LIMIT_WARNING if is_limited else None)
     if port_number == PortNumber.WAYPOINT_APP:
-        return _write_waypoint(node, packet)
-    if port_number == PortNumber.ADMIN_APP:
-        return _execute_admin_message(node, packet)
-    raise PacketRefusedError(RoutingError.BAD_REQUEST, f"portnum={port_number} is not supported")
-
-
-def describe_deviation(packet: Any, write: Write | None) -> str | None:
-    """Return a warning if `write` does less than the `MeshPacket` requested."""
-    port_number = packet.decoded.portnum
-    if port_number == PortNumber.ALERT_APP and isinstance(write, SentMessage) and not write.urgent:
-        return ALERT_LIMIT_WARNING
-    if port_number == PortNumber.WAYPOINT_APP and isinstance(write, CellWrite) and write.value:
+        write = _write_waypoint(node, packet)
         expiry_time = decode_message("Waypoint", packet.decoded.payload).expire
-        return EXPIRY_WARNING if 0 < expiry_time < NEVER_EXPIRY_TIME else None
-    return None
+        has_expiry = write.value and 0 < expiry_time < NEVER_EXPIRY_TIME
+        return Outcome(write, EXPIRY_WARNING if has_expiry else None)
+    if port_number == PortNumber.ADMIN_APP:
+        return Outcome(_execute_admin_message(node, packet))
+    raise PacketRefusedError(RoutingError.BAD_REQUEST, f"portnum={port_number} is not supported")
 
 
 def _execute_command(
     node: NodeClient, packet: Any, command: TextCommand, channels: Sequence[str] | None
-) -> Write:
+) -> Outcome:
     if command.name == "clear":
-        return node.clear_emergency()
-    key = create_idempotency_key(packet.id)
+        return Outcome(node.clear_emergency())
     if command.name == "order":
-        return node.send_message(
-            _get_recipient(node, packet, channels), command.text, key, confirm=True
-        )
-    text = truncate_text(command.text, MAX_EMERGENCY_SIZE_BYTES)
+        recipient, key = _get_recipient(node, packet, channels), create_idempotency_key(packet.id)
+        return Outcome(node.send_message(recipient, command.text, key, confirm=True))
+    text = shorten_text(command.text, MAX_EMERGENCY_SIZE_BYTES)
     write = node.set_emergency(text)
-    if text != command.text:  # A call for help is not refused for its length.
-        whole_text = truncate_text(command.text, MAX_MESSAGE_SIZE_BYTES)
-        _send_alert(node, _get_recipient(node, packet, channels), whole_text, whole_text, key)
-    return write
+    if text == command.text:
+        return Outcome(write)
+    try:  # A call for help is not refused for its length.
+        try:
+            recipient = _get_recipient(node, packet, channels)
+        except PacketRefusedError:  # Every radio sees the emergency anyway.
+            recipient = _get_channel(node, 0, None)
+        for part in _split_text(command.text):
+            _send_alert(node, recipient, part, part, create_idempotency_key(packet.id))
+    except (PacketRefusedError, RequestRefusedError, UnavailableError) as error:
+        return Outcome(write, f'The emergency is raised, but only as "{text}": {error}')
+    return Outcome(write)
+
+
+def _split_text(text: str) -> Iterator[str]:
+    """Yield parts that each fit a message. An ellipsis ends all but the last."""
+    while (part := shorten_text(text, MAX_MESSAGE_SIZE_BYTES)) != text:
+        yield part
+        text = text[len(part) - len(ELLIPSIS) :].lstrip()
+    yield text
 
 
 def _send_alert(
@@ -149,18 +162,20 @@ def _send_text(node: NodeClient, packet: Any, channels: Sequence[str] | None) ->
 
 def _get_recipient(node: NodeClient, packet: Any, channels: Sequence[str] | None) -> str:
     if packet.to == BROADCAST_NODE_NUMBER:
-        channels = node.get_info().channels if channels is None else channels
-        if packet.channel >= len(channels):
-            raise PacketRefusedError(
-                RoutingError.NO_CHANNEL, f"the node has no channel with index={packet.channel}"
-            )
-        return channels[int(packet.channel)]
+        return _get_channel(node, packet.channel, channels)
     for view in node.list_nodes():
         if get_node_number(view.address) == packet.to:
             return view.name
     raise PacketRefusedError(
         RoutingError.NO_ROUTE, f"no known node has the ID {format_node_id(packet.to)}"
     )
+
+
+def _get_channel(node: NodeClient, index: int, channels: Sequence[str] | None) -> str:
+    channels = node.get_info().channels if channels is None else channels
+    if index >= len(channels):
+        raise PacketRefusedError(RoutingError.NO_CHANNEL, f"the node has no channel with {index=}")
+    return channels[index]
 
 
 def _execute_admin_message(node: NodeClient, packet: Any) -> CellWrite | None:

@@ -28,7 +28,6 @@ from cellmesh.gateways.meshtastic.commands import (
     PacketRefusedError,
     Write,
     convert_errors_to_refusals,
-    describe_deviation,
     execute_packet,
 )
 from cellmesh.gateways.meshtastic.connection import ClientConnection
@@ -131,14 +130,16 @@ class Session(NodeFollower):
         with self._lock:
             self._translator.set_info(info)
             self._translator.record_request()
-            views = node.list_nodes()
+            with self._place_log.view_lock:
+                views = node.list_nodes()
+                self._record_places(views)
             for view in views:
                 self._report_view(view)
             self._notice_filter.record_initial_views(views)
             for view in views:
                 self._report_emergency(node, view)
                 self._report_unverified_cells(node, view)
-            self._report_places(views)
+            self._report_places()
             self._send_acknowledgements(node)
             for message in node.list_sent_messages():
                 self._report_expiry(node, message)
@@ -155,9 +156,12 @@ class Session(NodeFollower):
         with self._lock:
             if isinstance(change, NodeView):
                 self._report_emergency(node, change)  # It may have been cleared since.
-                self._report_places([change])
+                self._place_log.record_view(change)
                 # `change` can be older than the last handshake, and clients accept any position.
-                view = self._read_view(node, change.name)
+                with self._place_log.view_lock:
+                    view = self._read_view(node, change.name)
+                    self._record_places([view])
+                self._report_places()
                 if view.state != "gone" or change.state == "gone":  # After the final view.
                     self._report_view(view)
                     self._report_unverified_cells(node, view)
@@ -167,7 +171,6 @@ class Session(NodeFollower):
                     self._report_expiry(node, change)
             elif isinstance(change, InboxItem):
                 entry_id = (change.cursor, change.received_at)
-                self._forwarded_entry_ids.append(entry_id)
                 is_earlier = (
                     change.cursor <= self._max_earlier_cursor
                     or entry_id in self._initial_read_state.entry_ids
@@ -175,6 +178,7 @@ class Session(NodeFollower):
                 payloads = self._translator.encode_inbox_item(change, is_earlier)
                 sent_at = change.sent_at if isinstance(change, InboxMessage) else None
                 self._forward_text(node, payloads, change.sender_address, sent_at)
+                self._forwarded_entry_ids.append(entry_id)
 
     def close(self) -> None:
         """Call when the client's stream has ended."""
@@ -274,10 +278,10 @@ class Session(NodeFollower):
         try:
             with convert_errors_to_refusals(), self.locator.connect() as node:
                 responses = answer_query(node, self._translator, packet)
-                write = (
+                write, warning = (
                     execute_packet(node, packet, self._translator.channels)
                     if responses is None
-                    else None
+                    else (None, None)
                 )
         except PacketRefusedError as error:
             logger.warning("Refused a packet: %s", error)
@@ -285,7 +289,7 @@ class Session(NodeFollower):
                 self._translator.encode_refusal(packet.id, error.routing_error, str(error))
             )
             return
-        if warning := describe_deviation(packet, write):
+        if warning:
             logger.warning(warning)
             self._connection.send_payloads([encode_notification(packet.id, warning)])
         if responses is not None:
@@ -311,9 +315,12 @@ class Session(NodeFollower):
         if previous and previous.channels != view.channels and view.name == self.locator.node_name:
             self._connection.send_payloads(self._translator.encode_channel_notice(view.channels))
 
-    def _report_places(self, views: list[NodeView]) -> None:
+    def _record_places(self, views: list[NodeView]) -> None:
+        """`views` are current, so they count even with lower versions, as after a restore."""
         for view in views:
-            self._place_log.record_view(view)
+            self._place_log.record_view(view, self._translator.convert_age)
+
+    def _report_places(self) -> None:
         if payloads := self._waypoint_reporter.encode_changes():
             self._place_log.flush()  # First, or a restart could miss the deletion of a sent one.
             self._connection.send_payloads(payloads)
@@ -340,10 +347,10 @@ class Session(NodeFollower):
         reported_version = self._emergency_versions.get(view.address, (-1, -1))
         if version == reported_version or (version < reported_version and not cell.value.active):
             return
-        self._emergency_versions[view.address] = version
         is_earlier = key in self._initial_read_state.expired_message_ids
         payloads = self._translator.encode_emergency_notice(view, cell, key, is_earlier)
         self._forward_text(node, payloads, view.address)
+        self._emergency_versions[view.address] = version
         self._expired_message_ids |= {key}
 
     def _report_unverified_cells(self, node: NodeClient, view: NodeView) -> None:

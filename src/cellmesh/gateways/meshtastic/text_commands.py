@@ -7,7 +7,7 @@ from typing import Any, Literal, NamedTuple
 from cellmesh.client import NodeClient
 from cellmesh.client.model import NodeView
 from cellmesh.gateways.meshtastic.schema import PortNumber
-from cellmesh.gateways.presentation import format_position, truncate_text
+from cellmesh.gateways.presentation import format_position, shorten_text
 
 MAX_LISTED_RADIO_COUNT = 20  # Each is a text.
 MAX_QUOTE_SIZE_BYTES = 100
@@ -51,7 +51,7 @@ def describe_last_order(node: NodeClient) -> list[str]:
     views = [view for view in node.list_nodes() if view.name in names]
     views.sort(key=lambda view: -math.inf if view.last_heard_s is None else -view.last_heard_s)
     return [
-        f"{summary}: {truncate_text(order.text, MAX_QUOTE_SIZE_BYTES)}",
+        f"{summary}: {shorten_text(order.text, MAX_QUOTE_SIZE_BYTES)}",
         *map(_describe_missing_radio, views[:MAX_LISTED_RADIO_COUNT]),
     ]
 

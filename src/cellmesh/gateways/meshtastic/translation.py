@@ -31,6 +31,7 @@ from cellmesh.gateways.meshtastic.schema import (
 )
 from cellmesh.gateways.meshtastic.short_names import format_address
 from cellmesh.gateways.presentation import (
+    NOTICE_PREFIX,
     convert_age_to_timestamp,
     describe_delay,
     describe_gap,
@@ -38,6 +39,7 @@ from cellmesh.gateways.presentation import (
     format_position,
     get_inbox_key,
     replace_control_characters,
+    shorten_text,
     truncate_text,
 )
 from cellmesh.protocol.values import UNITS_PER_DEGREE
@@ -46,7 +48,6 @@ FIRST_NODE_NUMBER = 0xCE110000  # Of address 0. Meshtastic reserves the lowest n
 MAX_NOTIFICATION_SIZE_BYTES = 400
 MAX_TEXT_SIZE_BYTES = 233
 MAX_LONG_NAME_SIZE_BYTES = 39
-NOTICE_PREFIX = "[cellmesh]"
 REVOKED_PREFIX = "[revoked]"
 EARLIER_PREFIX = "[earlier]"  # Of a text that a listener got, or that precedes the first gateway.
 # Applied in order to a warning, until the text is within `MAX_TEXT_SIZE_BYTES`.
@@ -104,6 +105,9 @@ class Translator:
     def record_request(self) -> None:
         """Call before each read of views, whose ages count from then."""
         self._request_time_s = time.monotonic()
+
+    def convert_age(self, age_s: float) -> float:
+        return convert_age_to_timestamp(age_s, self._info.speed, self._request_time_s)
 
     def encode_handshake(self, config_id: int, views: list[NodeView]) -> list[bytes]:
         # Clients expect the local node first, and need a primary channel for direct messages too.
@@ -185,7 +189,8 @@ class Translator:
         ]
 
     def encode_inbox_item(self, item: InboxItem, is_earlier: bool = False) -> list[bytes]:
-        recipient, channel_index, is_urgent = self.node_number, 0, False
+        """A label or a position that does not fit beside the text is a notice before it."""
+        recipient, channel_index, is_urgent, details = self.node_number, 0, False, []
         if isinstance(item, InboxGap):
             text = f"{NOTICE_PREFIX} {describe_gap(item)}"
         else:
@@ -195,21 +200,35 @@ class Translator:
             warnings = ["urgent" * is_urgent, item.recipient * is_unlisted, describe_delay(item)]
             warning = ", ".join(filter(None, warnings))
             text = _prepend_warning(item.text, warning, is_earlier) if warning else item.text
+            if not _is_within_limit(text, is_earlier):
+                text, details = item.text, [warning]
             if item.position:
-                suffix = f" (sent from {format_position(item.position)})"
-                if _encode_text(text + suffix, is_earlier).endswith(suffix.encode()):
-                    text += suffix
+                origin = f"sent from {format_position(item.position)}"
+                if _is_within_limit(f"{text} ({origin})", is_earlier):
+                    text += f" ({origin})"
+                else:
+                    details.append(origin)
             if item.recipient in channels:
                 recipient = BROADCAST_NODE_NUMBER
                 channel_index = channels.index(item.recipient)
-        return _encode_text_packets(
-            (get_node_number(item.sender_address), recipient),
-            _encode_text(text, is_earlier),
-            get_inbox_packet_id(self._info, item),
-            is_urgent,
-            channel_index,
-            item.received_at,
-        )
+        numbers = (get_node_number(item.sender_address), recipient)
+        packet_id = get_inbox_packet_id(self._info, item)
+        packets = [(text, packet_id, is_urgent)]
+        if details:
+            notice = f"{NOTICE_PREFIX} Next text: {', '.join(details)}"
+            packets.insert(0, (notice, zlib.crc32(b"details", packet_id), False))
+        return [
+            payload
+            for each_text, each_id, is_alert in packets
+            for payload in _encode_text_packets(
+                numbers,
+                _encode_text(each_text, is_earlier),
+                each_id,
+                is_alert,
+                channel_index,
+                item.received_at,
+            )
+        ]
 
     def encode_channel_notice(self, channels: Sequence[str]) -> list[bytes]:
         names = " ".join(channels) or "none"
@@ -324,9 +343,7 @@ class Translator:
         }
 
     def _get_timestamp(self, age_s: float | None) -> int | None:
-        if age_s is None:
-            return None
-        return int(convert_age_to_timestamp(age_s, self._info.speed, self._request_time_s))
+        return None if age_s is None else int(self.convert_age(age_s))
 
 
 def get_inbox_packet_id(info: NodeInfo, item: InboxItem) -> int:
@@ -351,16 +368,20 @@ def get_metrics_fields(view: NodeView) -> dict[str, dict[str, int]]:
 
 
 def _prepend_warning(text: str, warning: str, is_earlier: bool) -> str:
-    max_size_bytes = MAX_TEXT_SIZE_BYTES - len(_encode_text("", is_earlier))
     for phrase, abbreviation in WARNING_ABBREVIATIONS:
-        if len(f"[{warning}] {text}".encode()) > max_size_bytes:
+        if not _is_within_limit(f"[{warning}] {text}", is_earlier):
             warning = warning.replace(phrase, abbreviation)
     return f"[{warning}] {text}"
 
 
+def _is_within_limit(text: str, is_earlier: bool) -> bool:
+    return len(_encode_text("", is_earlier)) + len(text.encode()) <= MAX_TEXT_SIZE_BYTES
+
+
 def _encode_text(text: str, is_earlier: bool) -> bytes:
+    """Only a notice can exceed the limit."""
     text = f"{EARLIER_PREFIX} {text}" if is_earlier else text
-    return truncate_text(text, MAX_TEXT_SIZE_BYTES).encode()
+    return shorten_text(text, MAX_TEXT_SIZE_BYTES).encode()
 
 
 def _encode_text_packets(

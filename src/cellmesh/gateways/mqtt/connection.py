@@ -2,11 +2,12 @@
 
 import socket
 import threading
-from collections.abc import Callable, Mapping
+from collections import deque
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
-from paho.mqtt.client import Client, MQTTMessage, MQTTv5
+from paho.mqtt.client import Client, ConnectFlags, MQTTMessage, MQTTv5
 from paho.mqtt.enums import CallbackAPIVersion
 from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
@@ -19,7 +20,8 @@ from cellmesh.gateways.mqtt.topics import STATUS_TOPIC
 
 KEEPALIVE_S = 30
 SESSION_EXPIRY_S = 7 * 86_400  # For this long, the broker queues requests for a stopped gateway.
-WINDOW_SIZE = 1000  # Unacknowledged publications. Packet identifiers wrap at 65,535.
+MAX_RECEIVE_COUNT = 65_535  # The largest Receive Maximum, and its default.
+WINDOW_SIZE = 20  # Unacknowledged publications, unless the broker's Receive Maximum is lower.
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,22 +32,38 @@ class BrokerSettings:
     prefix: str
 
 
+class Publication(NamedTuple):
+    topic: str
+    payload: bytes
+    packet_id: int  # 0 for QoS 0.
+    is_duplicate: bool
+    is_retained: bool
+
+
+ReplyHandler = Callable[[ReasonCode], object]
+
+
 class BrokerConnection:
     """Topics are relative to the prefix. The callbacks run in the network thread."""
 
     def __init__(
         self,
         settings: BrokerSettings,
-        handle_message: Callable[[str, bytes], bool],
+        handle_new_session: Callable[[], None],
+        handle_message: Callable[[Publication], None],
         handle_failure: Callable[[], None],
     ) -> None:
-        """If `handle_message` returns False, the broker repeats the message later."""
+        """The broker repeats a message at each connection, until `acknowledge_message`."""
         self._settings = settings
         self._prefix = f"{settings.prefix}/"
+        self._handle_new_session = handle_new_session
         self._handle_message = handle_message
         self._handle_failure = handle_failure
         self._condition = threading.Condition()
-        self._unanswered_count = 0
+        # One for each unanswered request. Publications are answered in order (MQTT-4.6.0-2).
+        self._reply_handlers: deque[ReplyHandler] = deque()
+        self._window_size = WINDOW_SIZE
+        self._is_started = False
         self._failure: str | None = None
         self._client = client = Client(
             CallbackAPIVersion.VERSION2,
@@ -54,11 +72,15 @@ class BrokerConnection:
             reconnect_on_failure=False,
             manual_ack=True,
         )
-        client.on_connect = lambda _client, _data, _flags, code, _: self._count_reply([code])
-        client.on_publish = lambda _client, _data, _id, code, _: self._count_reply([code])
-        client.on_subscribe = lambda _client, _data, _id, codes, _: self._count_reply(codes)
-        client.on_unsubscribe = lambda _client, _data, _id, codes, _: self._count_reply(codes)
-        client.on_disconnect = lambda *_: self._record_failure("the connection was closed")
+        client.on_connect = self._receive_connection_reply
+        client.on_publish = lambda _client, _data, _id, code, _: self._receive_reply([code])
+        client.on_subscribe = lambda _client, _data, _id, codes, _: self._receive_reply(codes)
+        client.on_unsubscribe = lambda _client, _data, _id, codes, _: self._receive_reply(codes)
+        client.on_disconnect = lambda _client, _data, flags, code, _: self._record_failure(
+            f"the broker closed the connection: {code}"
+            if flags.is_disconnect_packet_from_server
+            else "the connection was closed"
+        )
         client.on_message = self._receive_message
 
     def connect(self) -> None:
@@ -70,58 +92,102 @@ class BrokerConnection:
         client.will_set(self._prefix + STATUS_TOPIC, b"offline", qos=1, retain=True)
         properties = Properties(PacketTypes.CONNECT)  # type: ignore[no-untyped-call]
         properties.SessionExpiryInterval = SESSION_EXPIRY_S
+        # mosquitto's default is 20. With this, all queued requests precede its first reply.
+        properties.ReceiveMaximum = MAX_RECEIVE_COUNT
         assert url.raw_host and url.port
+        self._reply_handlers.append(self._create_check("the connection"))
         client.connect(
             url.raw_host, url.port, KEEPALIVE_S, clean_start=False, properties=properties
         )
         if isinstance(stream := client.socket(), socket.socket):
             stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         client.loop_start()
-        self._wait_for_replies(1)
+        self._is_started = True
+        self._wait_for_replies()
 
     def close(self) -> None:
         """The broker then publishes the will."""
         self._client.disconnect(ReasonCode(PacketTypes.DISCONNECT, "Disconnect with will message"))
-        self._client.loop_stop()
+        if self._is_started:  # A signal can interrupt the start, and the join would then fail.
+            self._client.loop_stop()
 
     def subscribe(self, options_by_filter: Mapping[str, SubscribeOptions]) -> None:
-        self._client.subscribe([(self._prefix + k, v) for k, v in options_by_filter.items()])
-        self._wait_for_replies(1)
+        filters = [(self._prefix + k, v) for k, v in options_by_filter.items()]
+        self._reply_handlers.append(self._create_check(f"one of {[each for each, _ in filters]}"))
+        self._client.subscribe(filters)
+        self._wait_for_replies()
 
     def unsubscribe(self, topic_filters: tuple[str, ...]) -> None:
+        """Return once the broker has handled all that this connection has sent."""
+        self._reply_handlers.append(self._create_check("to end a subscription"))
         self._client.unsubscribe([self._prefix + each for each in topic_filters])
-        self._wait_for_replies(1)
+        self._wait_for_replies()
 
-    def publish_retained(self, payloads: Mapping[str, bytes]) -> None:
+    def publish_retained(
+        self,
+        publications: Iterable[tuple[str, bytes]],
+        handle_acknowledgement: Callable[[str], object],
+    ) -> None:
         """Return once the broker has acknowledged all. With none, only check the connection."""
-        publications = list(payloads.items())
-        for start_index in range(0, len(publications), WINDOW_SIZE):
-            window = publications[start_index : start_index + WINDOW_SIZE]
-            for topic, payload in window:
-                self._client.publish(self._prefix + topic, payload, qos=1, retain=True)
-            self._wait_for_replies(len(window))
-        self._wait_for_replies(0)
+        for topic, payload in publications:
 
-    def _wait_for_replies(self, reply_count: int) -> None:
+            def handle_reply(code: ReasonCode, topic: str = topic) -> None:
+                self._create_check(f"the topic {self._prefix}{topic}")(code)
+                if not code.is_failure:
+                    handle_acknowledgement(topic)
+
+            self._publish(topic, payload, handle_reply)
+        self._wait_for_replies()
+
+    def clear_topics(self, topics: list[str]) -> list[str]:
+        """Return those that the broker has refused to clear."""
+        codes: list[ReasonCode] = []
+        for topic in topics:
+            self._publish(topic, b"", codes.append)
+        self._wait_for_replies()
+        return [topic for topic, code in zip(topics, codes, strict=True) if code.is_failure]
+
+    def acknowledge_message(self, publication: Publication) -> None:
+        self._client.ack(publication.packet_id, qos=1 if publication.packet_id else 0)
+
+    def _publish(self, topic: str, payload: bytes, handle_reply: ReplyHandler) -> None:
+        """paho ignores the broker's Receive Maximum (MQTT-3.3.4-7)."""
+        self._wait_for_replies(self._window_size - 1)
+        self._reply_handlers.append(handle_reply)
+        self._client.publish(self._prefix + topic, payload, qos=1, retain=True)
+
+    def _create_check(self, subject: str) -> ReplyHandler:
+        def check_reply(code: ReasonCode) -> None:
+            if code.is_failure:
+                self._record_failure(f"the broker refused {subject}: {code}")
+
+        return check_reply
+
+    def _wait_for_replies(self, max_unanswered_count: int = 0) -> None:
         with self._condition:
-            self._unanswered_count += reply_count
-            while self._unanswered_count > 0 and not self._failure:
-                earlier_count = self._unanswered_count
+            while len(self._reply_handlers) > max_unanswered_count and not self._failure:
+                earlier_count = len(self._reply_handlers)
                 if not self._condition.wait(SERVER_TIMEOUT_S) and (
-                    self._unanswered_count == earlier_count
+                    len(self._reply_handlers) == earlier_count
                 ):
                     raise TimeoutError(f"no reply within timeout_s={SERVER_TIMEOUT_S:g}")
             if self._failure:
                 raise ConnectionError(self._failure)
 
-    def _count_reply(self, codes: list[ReasonCode]) -> None:
+    def _receive_connection_reply(
+        self, _client: Client, _data: Any, flags: ConnectFlags, code: ReasonCode, properties: Any
+    ) -> None:
+        receive_count = getattr(properties, "ReceiveMaximum", MAX_RECEIVE_COUNT)
+        self._window_size = min(WINDOW_SIZE, receive_count)
+        if not (code.is_failure or flags.session_present):
+            self._handle_new_session()
+        self._receive_reply([code])
+
+    def _receive_reply(self, codes: list[ReasonCode]) -> None:
+        self._reply_handlers[0](max(codes, key=lambda code: code.is_failure))
         with self._condition:
-            for code in codes:
-                if code.is_failure:
-                    self._record_failure(f"the broker replied: {code}")
-            self._unanswered_count -= 1
-            if self._unanswered_count == 0:
-                self._condition.notify()
+            self._reply_handlers.popleft()
+            self._condition.notify()
 
     def _record_failure(self, reason: str) -> None:
         with self._condition:
@@ -129,10 +195,14 @@ class BrokerConnection:
             self._condition.notify()
         self._handle_failure()
 
-    def _receive_message(self, client: Client, _data: Any, message: MQTTMessage) -> None:
+    def _receive_message(self, _client: Client, _data: Any, message: MQTTMessage) -> None:
         """The session may still have the subscriptions of another prefix."""
         topic = message.topic.removeprefix(self._prefix)
-        if topic == message.topic or self._handle_message(topic, bytes(message.payload)):
-            client.ack(message.mid, message.qos)
+        packet_id = message.mid if message.qos else 0
+        publication = Publication(
+            topic, bytes(message.payload), packet_id, bool(message.dup), bool(message.retain)
+        )
+        if topic == message.topic:
+            self.acknowledge_message(publication)
         else:
-            self._record_failure("a request could not be stored")
+            self._handle_message(publication)

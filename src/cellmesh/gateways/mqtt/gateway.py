@@ -1,37 +1,30 @@
 """Keeps the broker's retained topics equal to the feed, and queues the requests that arrive."""
 
 import contextlib
-import logging
-import queue
 import threading
 import time
-import uuid
 from urllib.parse import quote
 
-import msgspec
 from paho.mqtt.subscribeoptions import SubscribeOptions
 
 from cellmesh.errors import InputError
 from cellmesh.gateways.bridge.bridge import (
+    PING_INTERVAL_S,
     RECONNECT_INTERVAL_S,
     Bridge,
     compute_identifier,
     parse_server_url,
 )
-from cellmesh.gateways.bridge.items import Eviction, Item, Message, NodeStatus, Request
+from cellmesh.gateways.bridge.items import Alert, Eviction, Item, Marker, NodeStatus
 from cellmesh.gateways.bridge.outage_log import OutageLog
 from cellmesh.gateways.follower import NodeLocator
-from cellmesh.gateways.mqtt.connection import BrokerConnection, BrokerSettings
+from cellmesh.gateways.mqtt.connection import BrokerConnection, BrokerSettings, Publication
+from cellmesh.gateways.mqtt.deliveries import DeliveryLog
+from cellmesh.gateways.mqtt.receiver import REQUEST_OPTIONS, RequestReceiver
 from cellmesh.gateways.mqtt.topics import OWNED_TOPIC_FILTERS, STATUS_TOPIC, encode_item
 
 DEFAULT_PORTS = {"mqtt": 1883, "mqtts": 8883}
-MAX_REQUEST_SIZE_BYTES = 4096
 MAX_PREFIX_LENGTH = 256
-# A retained request without an ID would be carried out again at each connection.
-_LIVE_ONLY = SubscribeOptions(qos=1, retainHandling=SubscribeOptions.RETAIN_DO_NOT_SEND)
-REQUEST_OPTIONS = {"send": _LIVE_ONLY, "dismiss": _LIVE_ONLY, "send/+": SubscribeOptions(qos=1)}
-
-logger = logging.getLogger(__name__)
 
 
 def create_settings(
@@ -58,9 +51,10 @@ def create_settings(
 
 def serve_broker(bridge: Bridge, settings: BrokerSettings) -> None:
     outage_log = OutageLog(str(settings.url))
+    delivery_log = DeliveryLog(bridge)
     while True:
         try:
-            BrokerSession(bridge, settings).run(outage_log)
+            BrokerSession(bridge, settings, delivery_log).run(outage_log)
         except OSError as error:
             outage_log.report_failure(error)
         bridge.save_state()
@@ -70,13 +64,15 @@ def serve_broker(bridge: Bridge, settings: BrokerSettings) -> None:
 class BrokerSession:
     """Serves one connection."""
 
-    def __init__(self, bridge: Bridge, settings: BrokerSettings) -> None:
+    def __init__(self, bridge: Bridge, settings: BrokerSettings, delivery_log: DeliveryLog) -> None:
         self._bridge = bridge
         self._wake_event = threading.Event()
-        self._connection = BrokerConnection(settings, self._handle_message, self._wake_event.set)
+        self._connection = BrokerConnection(
+            settings, delivery_log.reset_session, self._handle_message, self._wake_event.set
+        )
+        self._receiver = RequestReceiver(bridge, self._connection, delivery_log)
         self._listed_payloads: dict[str, bytes] = {}  # What the broker had at the connection.
         self._payloads: dict[str, bytes] = {}  # What it is known to have.
-        self._stored_request_topics: queue.SimpleQueue[str] = queue.SimpleQueue()
 
     def run(self, outage_log: OutageLog) -> None:
         feed = self._bridge.feed
@@ -99,10 +95,11 @@ class BrokerSession:
                         else {STATUS_TOPIC: b"node_down"}
                     )
                     payloads |= {k: v for k, v in default_payloads.items() if k not in payloads}
-                self._publish_payloads(payloads)
+                self._publish_payloads(payloads, items)
+                is_stored = self._receiver.settle_requests()
                 self._bridge.confirm_items(items)
                 outage_log.report_recovery()
-                self._wake_event.wait()
+                self._wake_event.wait(PING_INTERVAL_S if is_stored else RECONNECT_INTERVAL_S)
 
     def _list_retained_topics(self) -> None:
         """An incomplete list, from a broker that drops or defers some, only causes repeats."""
@@ -121,46 +118,29 @@ class BrokerSession:
                     payloads.setdefault(topic, b"")
         return payloads
 
-    def _publish_payloads(self, payloads: dict[str, bytes]) -> None:
+    def _publish_payloads(self, payloads: dict[str, bytes], items: list[Item]) -> None:
         changes = {k: v for k, v in payloads.items() if self._payloads.get(k) != v}
         if STATUS_TOPIC in changes:  # "online" follows the topics for which it vouches.
             changes[STATUS_TOPIC] = changes.pop(STATUS_TOPIC)
-        while not self._stored_request_topics.empty():
-            changes[self._stored_request_topics.get()] = b""
-        self._connection.publish_retained(changes)
+        items_by_topic = {
+            topic: [item]
+            for item in items
+            if isinstance(item, Alert | Marker)
+            for topic in encode_item(item)
+        }
+        self._connection.publish_retained(
+            changes.items(),
+            lambda topic: self._bridge.feed.record_shown(items_by_topic.get(topic, ())),
+        )
         for topic, payload in changes.items():
             if payload or topic.startswith("nodes/"):
                 self._payloads[topic] = payload
             else:
                 self._payloads.pop(topic, None)
 
-    def _handle_message(self, topic: str, payload: bytes) -> bool:
-        root_level, _, client_request_id = topic.partition("/")
-        if not payload:
-            return True
-        if root_level == "dismiss":
-            try:
-                self._bridge.dismiss_last_known(payload.decode(errors="replace"))
-            except InputError as error:
-                logger.warning("Refused a dismissal: %s", error)
-        elif root_level == "send":
-            self._bridge.writer.add_request(_parse_request(client_request_id, payload))
-        else:
-            self._listed_payloads[topic] = payload
-            return True
-        is_saved = self._bridge.save_state()
-        if is_saved and topic.startswith("send/"):
-            self._stored_request_topics.put(topic)
+    def _handle_message(self, publication: Publication) -> None:
+        if publication.topic.partition("/")[0] in ("send", "dismiss"):
+            self._receiver.handle_request(publication)
             self._wake_event.set()
-        return is_saved
-
-
-def _parse_request(client_request_id: str, payload: bytes) -> Request:
-    client_request_id = client_request_id or uuid.uuid4().hex
-    request_id = compute_identifier("mqtt", client_request_id, payload)
-    try:
-        if len(payload) > MAX_REQUEST_SIZE_BYTES:
-            raise ValueError(f"it has {len(payload)} bytes; the limit is {MAX_REQUEST_SIZE_BYTES}")
-        return Request(request_id, (client_request_id,), msgspec.json.decode(payload, type=Message))
-    except (ValueError, msgspec.DecodeError, RecursionError) as error:
-        return Request(request_id, (client_request_id,), None, error=f"invalid request: {error}")
+        elif publication.payload:
+            self._listed_payloads[publication.topic] = publication.payload

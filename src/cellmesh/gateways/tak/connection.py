@@ -15,6 +15,7 @@ from cellmesh.gateways.tak.events import PONG_TYPE
 
 EVENT_END = b"</event>"
 WINDOW_SIZE = 1000  # Events between two pings.
+PASSWORD_VARIABLES = ("PYTAK_TLS_CLIENT_PASSWORD", "PYTAK_TLS_CERT_ENROLLMENT_PASSPHRASE")
 
 logger = logging.getLogger(__name__)
 
@@ -24,17 +25,23 @@ class TakConnection:
         self._reader = reader
         self._writer = writer
         self._pong_event = asyncio.Event()
+        self._handle_pong: Callable[[], object] = lambda: None
 
     def write_event(self, event: bytes) -> None:
         self._writer.write(event)
 
-    async def send_events(self, events: Iterable[bytes], ping: bytes) -> None:
+    async def send_events(
+        self, events: Iterable[bytes], ping: bytes, handle_pong: Callable[[], object]
+    ) -> None:
         """Return once the server has answered a ping that follows `events`.
 
-        The protocol has no other acknowledgement. `receive_events` must be running.
+        The protocol has no other acknowledgement. `receive_events` must be running, and calls
+        `handle_pong` before it reads on.
         """
         pending_events = [event for event in events if event]
         for start_index in range(0, len(pending_events) or 1, WINDOW_SIZE):
+            is_last = start_index + WINDOW_SIZE >= len(pending_events)
+            self._handle_pong = handle_pong if is_last else lambda: None
             self._pong_event.clear()
             self._writer.write(b"".join([*pending_events[start_index:][:WINDOW_SIZE], ping]))
             try:
@@ -58,6 +65,8 @@ class TakConnection:
                 logger.warning("Skipped an event that is malformed or over 64 KiB: %r", error.msg)
             else:
                 if event.get("type") == PONG_TYPE:
+                    handle_pong, self._handle_pong = self._handle_pong, lambda: None
+                    handle_pong()
                     self._pong_event.set()
                 else:
                     handle_event(event)
@@ -65,7 +74,7 @@ class TakConnection:
 
 @contextlib.asynccontextmanager
 async def open_connection(url: URL) -> AsyncIterator[TakConnection]:
-    settings = {k: v for k, v in os.environ.items() if k.startswith("PYTAK_TLS_")}
+    settings = _read_tls_settings() if url.scheme == "tls" else {}
     try:
         async with asyncio.timeout(SERVER_TIMEOUT_S):
             reader, writer = await pytak.protocol_factory(settings | {"COT_URL": str(url)})
@@ -75,3 +84,19 @@ async def open_connection(url: URL) -> AsyncIterator[TakConnection]:
         yield TakConnection(reader, writer)
     finally:
         writer.transport.abort()
+
+
+def _read_tls_settings() -> dict[str, str]:
+    # pytak puts the values in a `ConfigParser`, which interpolates at "%".
+    settings = {
+        k: v.replace("%", "%%") for k, v in os.environ.items() if k.startswith("PYTAK_TLS_") and v
+    }
+    certificate_path = settings.get("PYTAK_TLS_CLIENT_CERT", "")
+    if certificate_path.endswith(".p12"):
+        if settings.keys().isdisjoint(PASSWORD_VARIABLES):
+            raise ConnectionError(
+                f"{certificate_path} needs its password in {PASSWORD_VARIABLES[0]}"
+            )
+    elif certificate_path:  # pytak fails without a key file, but one PEM file may hold both.
+        settings.setdefault("PYTAK_TLS_CLIENT_KEY", certificate_path)
+    return settings

@@ -17,6 +17,9 @@ from cellmesh.gateways.bridge.items import (
     Entry,
     Marker,
     Message,
+    Outage,
+    PlaceDeletion,
+    PlaceImport,
     PlaceWrite,
     Radio,
     Request,
@@ -29,6 +32,7 @@ from cellmesh.gateways.presentation import (
     format_position,
     format_timestamp,
     replace_control_characters,
+    shorten_text,
 )
 
 UID_PREFIX = "cellmesh-"
@@ -39,14 +43,17 @@ CHAT_TYPE = "b-t-f"
 ALERT_TYPE = "b-a-o-tbl"
 CANCEL_TYPE = "b-a-o-can"
 POINT_TYPE = "b-m-p-s-m"
+POINT_TYPE_PREFIXES = ("a-", "b-m-p-")
 POLYGON_TYPE = "u-d-f"
 DELETION_TYPE = "t-x-d-d"
 PING_TYPE = "t-x-c-t"
 PONG_TYPE = "t-x-c-t-r"
+ECHO_TAG = "__cellmesh"
 ALERT_TEXT_PREFIX = "EMERGENCY of TAK user "
 REFRESH_INTERVAL_S = 60
 STALE_INTERVAL_S = 150  # It outlasts one missed refresh.
 LONG_STALE_INTERVAL_S = 7 * 86_400  # Of chat and places, which outlast the gateway.
+TOMBSTONE_STALE_INTERVAL_S = 3  # taky ignores one that is stale by its own clock.
 COLORS_BY_CATEGORY = {
     "drop_point": 0x0080FF,
     "hazard": 0xFF8000,
@@ -126,22 +133,40 @@ class EventEncoder:
             _create_element("remarks", f"{alert.text} {remarks}".lstrip()),
         )
 
-    def encode_marker(self, marker: Marker) -> bytes:
+    def get_marker_uid(self, marker: Marker) -> str:
+        address, place_id = marker.logged.key
+        return f"{self._get_radio_uid(address)}-place-{place_id}"
+
+    def encode_deletion(self, marker: Marker, uid: str) -> bytes:
+        event_type = POINT_TYPE if len(marker.logged.place.points) == 1 else POLYGON_TYPE
+        link = _create_element("link", uid=uid, type=event_type, relation="none")
+        own_uid = f"{self.get_marker_uid(marker)}-end"
+        return _encode_event(own_uid, DELETION_TYPE, None, link, Element("__forcedelete"))
+
+    def encode_tombstone(self, marker: Marker, uid: str) -> bytes:
+        """taky ignores a deletion. This replaces its stored marker with one that soon expires."""
+        contact = _create_element("contact", callsign="Deleted")
+        position = compute_centre(marker.logged.place)
+        return _encode_map_item(uid, POINT_TYPE, position, [contact], TOMBSTONE_STALE_INTERVAL_S)
+
+    def encode_marker(self, marker: Marker, uid: str, record: PlaceImport | None) -> bytes:
+        """A place from TAK keeps its symbol, and its remarks, which an edit would import again."""
         logged, place = marker.logged, marker.logged.place
-        uid = f"{self._get_radio_uid(logged.owner_address)}-place-{place.place_id}"
-        event_type = POINT_TYPE if len(place.points) == 1 else POLYGON_TYPE
-        if not marker.is_active:
-            link = _create_element("link", uid=uid, type=event_type, relation="none")
-            return _encode_event(f"{uid}-end", DELETION_TYPE, None, link, Element("__forcedelete"))
+        is_point = len(place.points) == 1
+        event_type = POINT_TYPE if is_point else POLYGON_TYPE
         remarks = f"{place.note} [{place.category.replace('_', ' ')}, from {logged.owner}"
         remarks += ", last known]" if logged.is_last_known else "]"
+        if record and record.uid:
+            remarks = place.note
+            if is_point and record.event_type.startswith(POINT_TYPE_PREFIXES):
+                event_type = record.event_type
         details = [
             _create_element("contact", callsign=place.name),
             _create_element("remarks", remarks.lstrip()),
         ]
         color = COLORS_BY_CATEGORY.get(place.category, DEFAULT_COLOR)
         opaque_color = str(color - 2**24)  # ARGB, as a signed 32-bit integer.
-        if event_type == POINT_TYPE:
+        if is_point:
             details.append(_create_element("color", argb=opaque_color))
         else:
             details += [
@@ -154,9 +179,15 @@ class EventEncoder:
                 _create_element("fillColor", value=str(0x40 << 24 | color)),
             ]
         centre = compute_centre(place)
-        return _encode_event(
-            uid, event_type, centre, *details, how="h-e", stale_interval_s=LONG_STALE_INTERVAL_S
+        return _encode_map_item(uid, event_type, centre, details, LONG_STALE_INTERVAL_S)
+
+    def encode_outage(self, outage: Outage) -> bytes:
+        start, end = map(format_timestamp, (outage.start_time, outage.end_time))
+        text = (
+            f"The gateway was disconnected between {start} and {end}. If you sent chat or an "
+            "alert in that time, the radios may not have it: send it again."
         )
+        return self._encode_chat(outage.key, text, sent_at=outage.end_time)
 
     def encode_entry(self, entry: Entry) -> bytes:
         item = entry.inbox_item
@@ -175,31 +206,44 @@ class EventEncoder:
         return self._encode_chat(entry.key, text, sender, sent_at=sent_at, position=item.position)
 
     def encode_outcome(self, request: Request) -> bytes:
-        """Tell the request's author of a failure, a delivery, or an emergency's acknowledgement."""
-        subject, is_alert = "your request", False
+        """Tell the request's author of a failure, a delivery, or an emergency's acknowledgement.
+
+        It has the request's time and names it, so that a repeat cannot answer a later request.
+        """
+        subject, acknowledgement = "your request", None
         if isinstance(request.action, Message):
-            subject = f'"{request.action.text[:60]}" to {request.action.recipient[:60]}'
-            is_alert = request.action.text.startswith(ALERT_TEXT_PREFIX)
+            subject = (
+                f'"{shorten_text(request.action.text, 60)}" to {request.action.recipient[:60]}'
+            )
+            if request.action.text.startswith(ALERT_TEXT_PREFIX):
+                sent_time = format_timestamp(request.received_at) or "an earlier time"
+                position = request.action.text.rpartition(" at ")[2]
+                acknowledgement = (
+                    f"Another radio holds your emergency of {sent_time} at {position}."
+                )
+        elif isinstance(request.action, PlaceDeletion) and request.action.name:
+            subject = f'the deletion of "{request.action.name[:60]}"'
+            acknowledgement = f"Deleted: {request.action.name[:60]}."
         elif isinstance(request.action, PlaceWrite):
             subject = f'the place "{request.action.name[:60]}"'
         text = {
             "refused": f"Not sent: {subject}. Reason: {request.error}",
             "expired": f"Expired without a receipt: {subject}. Send it again if it still matters.",
-            "acknowledged": "Another radio holds your emergency." if is_alert else None,
+            "acknowledged": acknowledgement,
             "delivered": f"Delivered: {subject}.",
         }.get(request.state)
         if text is None:
             return b""
         uid, callsign = request.reply_to
-        return self.encode_notice(f"{request.key}/{request.state}", text, (uid, callsign))
+        key = f"{request.key}/{request.state}"
+        return self.encode_notice(key, text, (uid, callsign), request.received_at)
 
-    def encode_notice(self, key: str, text: str, user: tuple[str, str]) -> bytes:
+    def encode_notice(
+        self, key: str, text: str, user: tuple[str, str], sent_at: float | None = None
+    ) -> bytes:
         """`user` is a UID and a callsign. A drawing may name no author: then all users get it."""
-        return (
-            self._encode_chat(key, text, recipient=user)
-            if user[0]
-            else self._encode_chat(key, text)
-        )
+        recipient = user if user[0] else (BROADCAST_ROOM, BROADCAST_ROOM)
+        return self._encode_chat(key, text, recipient=recipient, sent_at=sent_at)
 
     def encode_ping(self) -> bytes:
         return _encode_event(f"{self.gateway_uid}-ping", PING_TYPE, None)
@@ -250,6 +294,22 @@ class EventEncoder:
 
     def _get_radio_uid(self, address: int) -> str:
         return f"{self._mesh_prefix}-{address}"
+
+
+def _encode_map_item(
+    uid: str, event_type: str, position: Position, details: list[Element], stale_interval_s: float
+) -> bytes:
+    now = time.time()
+    return _encode_event(
+        uid,
+        event_type,
+        position,
+        *details,
+        _create_element(ECHO_TAG, time=_format_time(now)),
+        how="h-e",
+        event_time=now,
+        stale_interval_s=stale_interval_s,
+    )
 
 
 def _encode_event(

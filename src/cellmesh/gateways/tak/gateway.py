@@ -8,7 +8,7 @@ import time
 from lxml.etree import _Element as Element
 from yarl import URL
 
-from cellmesh.gateways.bridge.bridge import RECONNECT_INTERVAL_S, Bridge
+from cellmesh.gateways.bridge.bridge import PING_INTERVAL_S, RECONNECT_INTERVAL_S, Bridge
 from cellmesh.gateways.bridge.items import (
     Alert,
     Entry,
@@ -16,30 +16,30 @@ from cellmesh.gateways.bridge.items import (
     Item,
     Marker,
     NodeStatus,
-    PlaceImport,
+    Outage,
     Radio,
     Request,
 )
 from cellmesh.gateways.bridge.outage_log import OutageLog
 from cellmesh.gateways.tak.connection import TakConnection, open_connection
 from cellmesh.gateways.tak.events import REFRESH_INTERVAL_S, UID_PREFIX, EventEncoder
-from cellmesh.gateways.tak.parsing import get_timestamp, is_user_report
+from cellmesh.gateways.tak.markers import ServerMarkers
+from cellmesh.gateways.tak.parsing import get_timestamp, is_map_item, is_user_report
 from cellmesh.gateways.tak.receiver import EventReceiver
+from cellmesh.gateways.tak.replay import ReplayLog
 
 DEFAULT_PORTS = {"tcp": 8087, "tls": 8089}
-PING_INTERVAL_S = 15
-MIN_USER_LIFETIME_S = 60
 
 
 async def serve_server(
     bridge: Bridge, url: URL, channel: str, position_callsign: str | None
 ) -> None:
     encoder = EventEncoder(bridge.locator, channel)
-    receiver = EventReceiver(bridge, encoder, channel, position_callsign)
     outage_log = OutageLog(str(url))
     while True:
         try:
             async with open_connection(url) as connection:
+                receiver = EventReceiver(bridge, encoder, channel, position_callsign)
                 await TakSession(bridge, encoder, receiver, connection).run(outage_log)
         except OSError as error:
             outage_log.report_failure(error)
@@ -63,9 +63,9 @@ class TakSession:
         self._receiver = receiver
         self._connection = connection
         self._wake_event = asyncio.Event()
-        self._user_deadlines_s: dict[str, float] = {}  # By UID: when the last report goes stale.
-        self._sent_states: dict[str, object] = {}
-        self._has_new_user = False
+        self._replay_log = ReplayLog()
+        self._markers = ServerMarkers(bridge, encoder)
+        self._refresh_time_s = -math.inf
 
     async def run(self, outage_log: OutageLog) -> None:
         loop = asyncio.get_running_loop()
@@ -85,71 +85,100 @@ class TakSession:
                     task.exception()  # Otherwise asyncio logs it as never retrieved.
 
     def _handle_event(self, event: Element) -> None:
-        uid, now_s = event.get("uid", ""), time.monotonic()
+        uid = event.get("uid", "")
         if is_user_report(event) and not uid.startswith(UID_PREFIX):
-            if now_s > self._user_deadlines_s.get(uid, -math.inf):
-                self._has_new_user = True
-                self._wake_event.set()
             lifetime_s = get_timestamp(event, "stale") - get_timestamp(event, "time")
-            self._user_deadlines_s[uid] = now_s + max(MIN_USER_LIFETIME_S, lifetime_s)
+            if self._replay_log.record_report(uid, lifetime_s, time.monotonic()):
+                self._refresh_time_s = -math.inf
+            if self._replay_log.replay_time_s < math.inf:
+                self._wake_event.set()
+        elif is_map_item(event):
+            self._markers.record_event(event)
         self._receiver.handle_event(event, self._connection.write_event)
 
     async def _send_changes(self, outage_log: OutageLog) -> None:
-        refresh_time_s = -math.inf
-        status = None
+        status = self._feed.get_item(NodeStatus, "status")
+        self._feed.record_outage(time.time())  # The server has kept no chat and no alert.
+        await self._send_events([self._encode_contact(status)], [])
         while True:
             self._wake_event.clear()
             old_status, status = status, self._feed.get_item(NodeStatus, "status")
-            # The history is in the feed only once the node has been read.
-            is_replay = self._has_new_user and status is not None
-            is_refresh = is_replay or status != old_status or time.monotonic() >= refresh_time_s
+            is_refresh = status != old_status or time.monotonic() >= self._refresh_time_s
             events = []
-            if is_replay:
-                self._has_new_user = False
-                self._sent_states.clear()
             if is_refresh:
-                refresh_time_s = time.monotonic() + REFRESH_INTERVAL_S
+                self._refresh_time_s = time.monotonic() + REFRESH_INTERVAL_S
                 events.append(self._encode_contact(status))
             items = self._feed.take_changes(include_unchanged=is_refresh)
-            events += [self._encode_item(item, status, is_replay) for item in items]
-            await self._connection.send_events(events, self._encoder.encode_ping())
+            events += [self._encode_item(item, status) for item in self._select_items(items)]
+            await self._send_events(events, items)
             self._bridge.confirm_items(items)
             outage_log.report_recovery()
+            timeout_s = min(PING_INTERVAL_S, self._replay_log.replay_time_s - time.monotonic())
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(PING_INTERVAL_S):
+                async with asyncio.timeout(max(0, timeout_s)):
                     await self._wake_event.wait()
+
+    async def _send_events(self, events: list[bytes], items: list[Item]) -> None:
+        start_time = time.time()
+
+        def handle_pong() -> None:
+            self._receiver.is_live = True  # The server's stored events precede its first pong.
+            self._feed.record_contact(start_time)
+            self._feed.record_shown(items)
+
+        await self._connection.send_events(events, self._encoder.encode_ping(), handle_pong)
+
+    def _select_items(self, items: list[Item]) -> list[Item]:
+        """Return those that the server needs, and before them what a user may have missed."""
+        due_items = [item for item in items if self._record_item(item)]
+        now_s = time.monotonic()
+        has_entry = any(isinstance(item, Entry) for item in due_items)  # It must not overtake.
+        if has_entry or now_s >= self._replay_log.replay_time_s:
+            replayed_items = self._replay_log.take_replay(now_s)
+            due_items = list({each.key: each for each in replayed_items + due_items}.values())
+        return sorted(due_items, key=lambda item: not isinstance(item, Alert))
+
+    def _record_item(self, item: Item) -> bool:
+        """Return whether it is due. A refresh repeats what goes stale, and what a server undoes."""
+        log = self._replay_log
+        match item:
+            case Radio():
+                return True
+            case Alert():
+                return log.record_item(item, item) or item.is_active
+            case Marker():
+                is_imported = self._markers.get_import(item) is not None
+                return log.record_item(item, item) or is_imported or not item.is_active
+            case Entry() if self._feed.is_forwarded(item):
+                if log.record_item(item, None):  # The history has only now been read.
+                    log.request_replay()
+            case Entry() | Outage():
+                return log.record_item(item, None)
+            case Request():
+                return log.record_item(item, item.state)
+            case Eviction():
+                log.remove_key(item.key)
+        return False
 
     def _encode_contact(self, status: NodeStatus | None) -> bytes:
         radio = self._feed.get_item(Radio, f"radio/{self._bridge.locator.node_name}")
         return self._encoder.encode_contact(radio, status is not None and status.is_connected)
 
-    def _encode_item(self, item: Item, status: NodeStatus | None, is_replay: bool) -> bytes:
-        """The result is empty if the server needs nothing. A refresh repeats what goes stale."""
+    def _encode_item(self, item: Item, status: NodeStatus | None) -> bytes:
+        """The result is empty if the server needs nothing."""
         match item:
             case Radio(address=self._bridge.locator.address):
                 return self._encode_contact(status)
             case Radio() if status:
                 return self._encoder.encode_radio(item, status.is_connected)
-            case Marker() if self._record_state(item.key, item) and not self._is_imported(item):
-                return self._encoder.encode_marker(item)
-            case Alert() if self._record_state(item.key, item.is_active) or item.is_active:
+            case Marker():
+                return self._markers.encode_marker(item)
+            case Alert():
                 return self._encoder.encode_alert(item)
-            case Entry() if is_replay or not self._feed.is_forwarded(item):
+            case Entry():
                 return self._encoder.encode_entry(item)
-            case Request() if self._record_state(item.key, item.state):
+            case Request():
                 return self._encoder.encode_outcome(item)
-            case Eviction():
-                self._sent_states.pop(item.key, None)
+            case Outage():
+                return self._encoder.encode_outage(item)
         return b""
-
-    def _is_imported(self, marker: Marker) -> bool:
-        """TAK users already have such a place, under its original UID."""
-        address, place_id = marker.logged.key
-        is_own = address == self._bridge.locator.address
-        return is_own and self._feed.get_item(PlaceImport, f"import/{place_id}") is not None
-
-    def _record_state(self, key: str, state: object) -> bool:
-        """Return whether it differs from the last one that was sent."""
-        is_changed = self._sent_states.get(key) != state
-        self._sent_states[key] = state
-        return is_changed

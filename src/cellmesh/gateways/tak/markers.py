@@ -1,0 +1,62 @@
+"""Keeps the markers that the server stores, and gives to each client, equal to the places."""
+
+import time
+from typing import NamedTuple
+
+from lxml.etree import _Element as Element
+
+from cellmesh.gateways.bridge.bridge import Bridge
+from cellmesh.gateways.bridge.items import Marker, PlaceImport, PlaceWrite
+from cellmesh.gateways.tak.events import LONG_STALE_INTERVAL_S, REFRESH_INTERVAL_S, EventEncoder
+from cellmesh.gateways.tak.parsing import get_timestamp, parse_place
+from cellmesh.protocol.places import quantize_points
+
+
+class _StoredMarker(NamedTuple):
+    place: PlaceWrite
+    stale_time: float
+
+
+class ServerMarkers:
+    """Serves one connection, at whose start the server sends the markers that it has."""
+
+    def __init__(self, bridge: Bridge, encoder: EventEncoder) -> None:
+        self._bridge = bridge
+        self._encoder = encoder
+        self._stored_markers: dict[str, _StoredMarker] = {}  # By UID.
+
+    def record_event(self, event: Element) -> None:
+        marker = _StoredMarker(parse_place(event), get_timestamp(event, "stale"))
+        self._stored_markers[event.get("uid", "")] = marker
+
+    def get_import(self, marker: Marker) -> PlaceImport | None:
+        address, place_id = marker.logged.key
+        if address != self._bridge.locator.address:
+            return None
+        return self._bridge.feed.get_item(PlaceImport, f"import/{place_id}")
+
+    def encode_marker(self, marker: Marker) -> bytes:
+        """A place from TAK keeps its UID, and is sent only if the server lacks its present form."""
+        record, place = self.get_import(marker), marker.logged.place
+        uid = (record and record.uid) or self._encoder.get_marker_uid(marker)
+        stored = self._stored_markers.get(uid)
+        current = PlaceWrite(place.place_id, place.name, place.note, place.points)
+        if record and stored and stored.stale_time > time.time() + REFRESH_INTERVAL_S:
+            has_newer_event = record.base_key == marker.logged.change_key
+            if has_newer_event or (marker.is_active and _is_same_place(stored.place, current)):
+                return b""
+        if marker.is_active:
+            self._stored_markers[uid] = _StoredMarker(current, time.time() + LONG_STALE_INTERVAL_S)
+            return self._encoder.encode_marker(marker, uid, record)
+        self._stored_markers.pop(uid, None)
+        tombstone = self._encoder.encode_tombstone(marker, uid) if stored else b""
+        return tombstone + self._encoder.encode_deletion(marker, uid)
+
+
+def _is_same_place(first: PlaceWrite, second: PlaceWrite) -> bool:
+    """The node rounds the points."""
+    rings = [
+        quantize_points((each.latitude, each.longitude) for each in place.points)
+        for place in (first, second)
+    ]
+    return (first.name, first.note, rings[0]) == (second.name, second.note, rings[1])

@@ -1,0 +1,80 @@
+"""Decides what to send again for a user who may have been disconnected from the server.
+
+A server tells nobody of a user's connections, and a broadcast has no receipt. A user's report of
+its position proves only that it is connected now. So each change is repeated after the next
+`REPEAT_COUNT` reports of each user. Clients keep one chat for each message ID.
+"""
+
+import math
+from collections import deque
+from dataclasses import dataclass
+
+from cellmesh.gateways.bridge.items import Item
+
+REPEAT_COUNT = 2  # The connection may end again before the first repeat arrives.
+MIN_REPLAY_INTERVAL_S = 5  # One replay serves all users who have reported in this time.
+MIN_USER_LIFETIME_S = 60
+
+
+@dataclass(slots=True)
+class _User:
+    deadline_s: float  # When its last report goes stale.
+    replay_indexes: deque[int]  # The log's next index at each of its last replays.
+
+
+class ReplayLog:
+    """Serves one connection. Each `now_s` is from `time.monotonic`."""
+
+    def __init__(self) -> None:
+        self._changes: dict[str, tuple[int, object, Item]] = {}  # Index, state, item; by key.
+        self._next_index = 0
+        self._users: dict[str, _User] = {}  # By UID.
+        self._reported_uids: set[str] = set()  # Since the last replay.
+        self._min_replay_time_s = -math.inf
+
+    @property
+    def replay_time_s(self) -> float:
+        """When the next replay is due."""
+        return self._min_replay_time_s if self._reported_uids else math.inf
+
+    def record_report(self, uid: str, lifetime_s: float, now_s: float) -> bool:
+        """Return whether the user is new or was absent, and so gets everything at once."""
+        deadline_s = now_s + max(MIN_USER_LIFETIME_S, lifetime_s)
+        if is_new := uid not in self._users or now_s > self._users[uid].deadline_s:
+            self._users[uid] = _User(deadline_s, deque([0], REPEAT_COUNT))
+            self._min_replay_time_s = -math.inf
+        user = self._users[uid]
+        user.deadline_s = deadline_s
+        if user.replay_indexes[0] < self._next_index or is_new:
+            self._reported_uids.add(uid)
+        return is_new
+
+    def record_item(self, item: Item, state: object) -> bool:
+        """Return whether `state` differs from the last one of the item's key."""
+        if (change := self._changes.get(item.key)) and change[1] == state:
+            self._changes[item.key] = (change[0], state, item)
+            return False
+        self.remove_key(item.key)
+        self._changes[item.key] = (self._next_index, state, item)
+        self._next_index += 1
+        return True
+
+    def remove_key(self, key: str) -> None:
+        self._changes.pop(key, None)
+
+    def request_replay(self) -> None:
+        """Treat every known user as having reported."""
+        self._reported_uids = set(self._users)
+        self._min_replay_time_s = -math.inf
+
+    def take_replay(self, now_s: float) -> list[Item]:
+        """Return, oldest first, what the users who have reported may lack."""
+        users = [self._users[uid] for uid in self._reported_uids]
+        if not users:
+            return []
+        start_index = min(user.replay_indexes[0] for user in users)
+        for user in users:
+            user.replay_indexes.append(self._next_index)
+        self._reported_uids.clear()
+        self._min_replay_time_s = now_s + MIN_REPLAY_INTERVAL_S
+        return [item for index, _, item in self._changes.values() if index >= start_index]

@@ -1,0 +1,274 @@
+"""What TAK users get after an outage, and what the gateway makes of real clients' events."""
+
+import re
+import shutil
+import subprocess
+
+import pytest
+from lxml import etree
+from msgspec.structs import replace
+
+from cellmesh.client import requests
+from cellmesh.client.model import LateCells
+from cellmesh.errors import InputError
+from cellmesh.gateways.presentation import compute_centre
+from cellmesh.gateways.tak.parsing import get_timestamp, is_map_item, parse_place
+from cellmesh.scenario.geometry import compute_distance_m
+from tests.support.live_mesh import LiveMesh, wait_until
+from tests.support.scripted_servers import ScriptedTakServer
+from tests.support.servers import BridgeGateway, Taky, find_program, write_certificate
+from tests.support.stub_node import create_place_cell, remove_cells
+from tests.support.tak_user import TakUser, format_event
+
+ALERT_DETAIL = '<link uid="u" relation="p-p"/><emergency type="911 Alert">Dana</emergency>'
+
+
+class MessageLostError(AssertionError):
+    pass
+
+
+@pytest.fixture
+def taky(tmp_path):
+    with Taky(tmp_path / "taky") as server:
+        yield server
+
+
+@pytest.fixture
+def server():
+    with ScriptedTakServer() as server:
+        yield server
+
+
+def start_gateway(node, server, *options, name="base"):
+    return BridgeGateway("tak", node.data_directory, name, server.url, *options)
+
+
+def set_year(event, year):
+    """Return `event` as from a client whose clock is in `year`."""
+    return re.sub(r'(time|start)="\d{4}-\d\d-\d\d', rf'\1="{year}-01-01', event)
+
+
+def format_marker(name, latitude):
+    return format_event("m1", "a-h-G", f'<contact callsign="{name}"/>', (latitude, -121.02))
+
+
+def list_place_names(node):
+    return [each.place.name for each in node.list_places()]
+
+
+def test_user_who_was_briefly_disconnected_gets_what_it_missed(stub_node, taky):
+    stub_node.set_view(
+        replace(stub_node.views[1], places={"place_0": create_place_cell(1, "Zone", (39, -121))})
+    )
+    with start_gateway(stub_node, taky), TakUser(taky, "Eli") as witness:
+        with TakUser(taky) as user:
+            uid = user.wait_for_marker("Zone").uid
+        stub_node.set_view(
+            replace(stub_node.views[1], places={"place_0": create_place_cell(2, "")})
+        )
+        witness.wait_for_deletion(uid)
+        stub_node.deliver_message(1, "#all", "mayday", urgent=True)
+        witness.wait_for_chat("mayday")
+        with TakUser(taky) as user:
+            user.wait_for_chat("mayday")
+            user.wait_for_deletion(uid)
+            assert "Zone" not in str([etree.tostring(each.as_element) for each in user.events])
+
+
+@pytest.mark.xfail(strict=True, raises=MessageLostError, reason="taky stores no chat or alert")
+def test_alert_from_while_the_gateway_was_stopped_reaches_the_mesh(stub_node, taky):
+    with start_gateway(stub_node, taky) as gateway, TakUser(taky) as user:
+        user.wait_for_marker("ridge")
+        gateway.kill()
+        user.send_alert(39.5, -121.5)
+        user.wait_for_pong()
+        gateway.start()
+        user.wait_for_chat("send it again")  # The loss is never silent.
+        user.send_chat("end")
+        wait_until(lambda: stub_node.sent_messages and "end" in stub_node.sent_messages[-1].text)
+    if len(stub_node.sent_messages) == 1:
+        raise MessageLostError
+
+
+def test_repeat_of_a_refused_alert_is_sent(stub_node, server):
+    def refuse_message(request):
+        if isinstance(request, requests.SendMessage):
+            raise InputError("this radio is revoked")
+
+    stub_node.handle_request = refuse_message
+    with start_gateway(stub_node, server):
+        server.accept_connection()
+        server.send_events(format_event("u-9-1-1", "b-a-o-tbl", ALERT_DETAIL, (39, -121)))
+        server.wait_for_chat("Not sent")
+        stub_node.handle_request = lambda request: None
+        server.send_events(format_event("u-9-1-1", "b-a-o-tbl", ALERT_DETAIL, (39, -121)))
+        assert wait_until(lambda: stub_node.sent_messages)[0].urgent
+
+
+def test_repeated_confirmation_names_and_dates_its_own_alert(stub_node, server):
+    with start_gateway(stub_node, server):
+        server.accept_connection()
+        server.send_events(format_event("u-9-1-1", "b-a-o-tbl", ALERT_DETAIL, (39, -121)))
+        (message,) = wait_until(lambda: stub_node.sent_messages)
+        server.accept_connection()
+        stub_node.set_message_state(0, "acknowledged")
+        server.wait_for_chat("Z at 39.00000, -121.00000.")
+    (chat,) = (each for each in server.events if "holds" in each.findtext("detail/remarks", ""))
+    assert get_timestamp(chat, "time") <= message.sent_at
+
+
+def test_alert_after_an_outage_or_with_a_first_position_is_no_repeat(stub_node, server):
+    with start_gateway(stub_node, server):
+        server.accept_connection()
+        for position in ((0, 0), (39, -121), (39, -121)):
+            server.send_events(format_event("u-9-1-1", "b-a-o-tbl", ALERT_DETAIL, position))
+        wait_until(lambda: len(stub_node.sent_messages) == 2)
+        server.accept_connection()  # The gateway has missed the cancellation.
+        server.send_events(format_event("u-9-1-1", "b-a-o-tbl", ALERT_DETAIL, (39.5, -121)))
+        wait_until(lambda: "39.5" in stub_node.sent_messages[-1].text)
+    assert len(stub_node.sent_messages) == 3
+
+
+def test_broadcast_with_a_translated_room_name_is_sent(stub_node, server):
+    chat = '<__chat id="All Chat Rooms" chatroom="Alle Chaträume" senderCallsign="Dana"/>'
+    with start_gateway(stub_node, server):
+        server.accept_connection()
+        server.send_events(format_event("1", "b-t-f", f"{chat}<remarks>Weg frei</remarks>"))
+        (message,) = wait_until(lambda: stub_node.sent_messages)
+    assert (message.recipient, message.text) == ("#all", "Dana: Weg frei")
+
+
+def test_dismissed_place_stays_deleted_after_a_restart(stub_node, server):
+    places = {"place_0": create_place_cell(1, "Zone", (39, -121))}
+    view = remove_cells(stub_node.views[1], "gone", 900)
+    stub_node.set_view(replace(view, last_known=LateCells(places=places)))
+    with start_gateway(stub_node, server) as gateway:
+        server.accept_connection()
+        uid = server.wait_for_event(type="b-m-p-s-m").get("uid")
+        ping_count = server.ping_count
+        stub_node.deliver_message(1, "#all", "any")
+        wait_until(lambda: server.ping_count > ping_count)
+        chat = f'<__chat id="{server.events[0].get("uid")}"/><remarks>dismiss zone</remarks>'
+        server.send_events(format_event("1", "b-t-f", chat))
+        server.wait_for_event(uid=f"{uid}-end")
+        gateway.stop()
+        server.close_connection()
+        server.events.clear()
+        gateway.start()
+        server.accept_connection()
+        server.wait_for_event(uid=f"{uid}-end")
+
+
+def test_imported_place_follows_the_mesh_under_its_own_uid(tmp_path, server):
+    with (
+        LiveMesh(tmp_path) as mesh,
+        start_gateway(mesh, server, name="ana"),
+        mesh.connect("ana") as ana,
+    ):
+        server.accept_connection(set_year(format_marker("Snag", 39.371), 2090))
+        wait_until(lambda: list_place_names(ana) == ["Snag"])
+        server.send_events(format_marker("Wires", 39.372))  # By a user with an earlier clock.
+        wait_until(lambda: list_place_names(ana) == ["Wires"])
+
+        server.accept_connection()  # The server has lost its markers.
+        marker = server.wait_for_event(uid="m1", type="a-h-G")
+        assert marker.find("detail/contact").get("callsign") == "Wires"
+        ana.set_place("Wires", [(39.375, -121.02)])
+        wait_until(lambda: server.wait_for_event(uid="m1").find("point").get("lat") == "39.375")
+
+        ana.delete_place("Wires")
+        assert server.wait_for_event(type="t-x-d-d").find("detail/link").get("uid") == "m1"
+        server.accept_connection(etree.tostring(marker).decode())  # Its own event is no import.
+        server.send_events(format_marker("Last", 39.373).replace('"m1"', '"m2"'))
+        wait_until(lambda: "Last" in list_place_names(ana))
+        assert list_place_names(ana) == ["Last"]
+
+
+def test_position_follows_live_reports_but_no_stored_one_whatever_the_clock(tmp_path, server):
+    def format_report(latitude):
+        detail = '<contact callsign="Dana" endpoint="*:-1:stcp"/>'
+        return format_event("u", "a-f-G-U-C", detail, (latitude, -121.02), "m-g")
+
+    with (
+        LiveMesh(tmp_path) as mesh,
+        start_gateway(mesh, server, "--position-from", "Dana", name="ana"),
+        mesh.connect("ana") as ana,
+    ):
+        server.accept_connection(set_year(format_report(39.39), 2090), format_marker("Snag", 39.4))
+        wait_until(lambda: list_place_names(ana))
+        fix = ana.get_node("ana").position
+        assert fix is None or fix.value.latitude < 39.38
+        server.send_events(set_year(format_report(39.385), 2001))
+        wait_until(lambda: (fix := ana.get_node("ana").position) and fix.value.latitude > 39.38)
+
+
+def parse_shape(event_type, shape, position=(39.4, -121.1)):
+    text = format_event("s", event_type, f"<shape>{shape}</shape>", position, "h-e")
+    event = etree.fromstring(text.encode())
+    assert is_map_item(event)
+    return parse_place(event)
+
+
+@pytest.mark.parametrize("centre", [(39.4, -121.1), (-16.8, 179.9999)])
+@pytest.mark.parametrize(
+    ("event_type", "rings", "expected_radii_m"),
+    [
+        ("u-d-c-c", [(200, 200, 360)], (200, 200)),
+        ("u-r-b-c-c", [(100, 100, 360), (200, 200, 360)], (200, 200)),
+        ("u-d-c-e", [(600, 200, 90)], (100, 300)),
+    ],
+)
+def test_circle_and_ellipse_become_polygons(centre, event_type, rings, expected_radii_m):
+    shape = "".join('<ellipse major="{}" minor="{}" angle="{}"/>'.format(*each) for each in rings)
+    place = parse_shape(event_type, shape, centre)
+    northmost = max(place.points, key=lambda each: each.latitude)
+    distances_m = [
+        compute_distance_m(centre, (each.latitude, each.longitude))
+        for each in (northmost, *place.points, compute_centre(place))
+    ]
+    assert (distances_m[0], max(distances_m)) == pytest.approx(expected_radii_m, abs=1)
+    assert distances_m[-1] < 1
+
+
+@pytest.mark.parametrize("shape", ["", '<ellipse major="nan" minor="1"/>', '<ellipse major="x"/>'])
+def test_invalid_circle_has_no_points(shape):
+    assert not parse_shape("u-d-c-c", shape).points
+
+
+@pytest.mark.parametrize(("closed", "expected_count"), [("true", 3), ("false", 0)])
+def test_polyline_of_a_marker_is_its_outline(closed, expected_count):
+    points = ((39.4, -121.1), (39.41, -121.1), (39.41, -121.11))
+    vertices = "".join('<vertex lat="{}" lon="{}"/>'.format(*each) for each in points)
+    place = parse_shape("a-u-G", f'<polyline closed="{closed}">{vertices}</polyline>')
+    assert len(place.points) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("file_name", "password", "expected_text"),
+    [
+        ("user.p12", "100%sure", "Resumed with tls://"),
+        ("user.p12", "", "needs its password in PYTAK_TLS_CLIENT_PASSWORD"),
+        ("user.p12", "wrong", "Invalid password"),
+        ("both.pem", "", "Resumed with tls://"),
+    ],
+)
+def test_forms_of_the_client_certificate(tmp_path, stub_node, file_name, password, expected_text):
+    certificate_path, key_path = write_certificate(tmp_path)
+    command = [find_program("openssl"), "pkcs12", "-export", "-passout", "pass:100%sure"]
+    command += ["-in", certificate_path, "-inkey", key_path, "-out", tmp_path / "user.p12"]
+    subprocess.run(command, check=True)
+    with shutil.copy(key_path, tmp_path / "both.pem").open("a") as file:
+        file.write(certificate_path.read_text())
+    environment = {
+        "PYTAK_TLS_CLIENT_CERT": str(tmp_path / file_name),
+        "PYTAK_TLS_CLIENT_PASSWORD": password,
+        "PYTAK_TLS_CLIENT_CAFILE": str(certificate_path),
+    }
+    settings = f"enabled = true\nca = {certificate_path}\ncert = {certificate_path}"
+    with Taky(tmp_path / "taky", f"{settings}\nkey = {key_path}") as server:
+        server.stop()
+        arguments = ("tak", stub_node.data_directory, "base", f"tls://127.0.0.1:{server.port}")
+        with BridgeGateway(*arguments, environment=environment) as gateway:
+            gateway.wait_for_log("Waiting for tls://")
+            server.start()
+            gateway.wait_for_log(expected_text)
