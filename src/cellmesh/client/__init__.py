@@ -23,11 +23,10 @@ data directory goes unnoticed if `nodes/` keeps its inode number, as with a file
 `rsync`, or a copy made after the original was deleted. Its lost cursors are refused all the same.
 
 Earlier releases used the ordinal as the cursor, and their entries keep it, up to
-`max_sequential_cursor`. The API takes any `after_cursor` below 2^40 as an ordinal, which a
-replaced disk does reuse. To detect that, pass the entry's `received_at` as `after_received_at` or
-`--after-received-at`. Without it, the commands start no later than `max_sequential_cursor`, and
-refuse what the earlier release refused: an ordinal up to `max_reused_cursor` or above
-`restored_cursor`.
+`max_sequential_cursor`. A replaced disk may have reused such a cursor. The API therefore refuses
+any other `after_cursor` below 2^40, and one up to `max_reused_cursor` or above `restored_cursor`,
+unless `after_received_at` is that entry's `received_at`. Without `--after-received-at`, the
+commands start no later than `max_sequential_cursor`.
 
 In a subscription, an owner's last readable cells precede its gone report. If both were sent
 together, their `age_s` is `null`. The acknowledgement of a cell's earlier version can follow its

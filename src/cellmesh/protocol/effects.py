@@ -83,7 +83,10 @@ class ReceiptReceived:
 
 @dataclass(frozen=True, slots=True)
 class MessageConfirmed:
-    """More recipients have this channel message of ours in their inboxes."""
+    """More recipients have this channel message of ours in their inboxes.
+
+    Without `addresses`, a walk-in has appeared that may be a further recipient.
+    """
 
     message_id: MessageId
     addresses: tuple[int, ...]
@@ -131,7 +134,7 @@ class HistoryReset:
 
 @dataclass(frozen=True, slots=True)
 class MessageExpired:
-    """This message of ours left the ring without a receipt or a confirmation that it needed."""
+    """This message of ours left the ring pending, or without a needed receipt or confirmation."""
 
     message_id: MessageId
 

@@ -79,9 +79,10 @@ class GapPolicy:
         self._awaited_us: dict[int, dict[Link, int]] = {}  # By sender and hole: since when.
         # The holes, with their senders, that a relay has lacked too since the last review.
         self._lacked_holes: set[tuple[int, Link]] = set()
-        self._reviewed_us = 0
+        self._reviewed_us = self._fragment_us = 0
         # By sender: when a frame last had an old message of it, which is a sign of repair.
         self._repaired_us: dict[int, int] = {}
+        self._filled_us: dict[int, int] = {}  # The same for a message that was new to this reader.
         self._supplied_us: dict[int, int] = {}  # By sender: when it last held an awaited message.
         # By sender: when another node was last heard for the first time in the wait.
         self._first_evidence_us: dict[int, int] = {}
@@ -97,12 +98,14 @@ class GapPolicy:
             and any(each.rank > message.rank for each in self._store.rings[sender].values())
         )
         if fills_hole or sent_us < now_us - self.timeout_us:
-            self._repaired_us[-1 if is_new else sender] = now_us
+            self._repaired_us[sender] = now_us
+            if is_new:
+                self._filled_us[sender] = now_us
 
     def note_fragment(self, created_us: int, now_us: int) -> None:
         """An old record that is still incomplete may be an awaited message."""
         if created_us < now_us - self.timeout_us:
-            self._repaired_us[-1] = now_us
+            self._fragment_us = now_us
 
     def note_lacked_messages(self, missing: MissingMessages) -> None:
         ring = self._store.rings.get(missing.sender, {})
@@ -254,13 +257,14 @@ class GapPolicy:
         # In a large mesh some node is always in prospect, so the extension has a limit.
         delay_us = max(0, presence.catch_up_us - timeout_us)  # A node that returns has a backlog.
         returns = ((each, time_us + delay_us) for each, time_us in presence.returned_us.items())
-        # A sender that is heard has reported the loss, and a backlog may last for an hour.
+        # A sender that is heard has reported the loss, and others' backlog may last for an hour.
         limit_us = (
             since_us + MAX_BACKLOG_TIMEOUT_COUNT * timeout_us if is_sender_heard else NEVER_US
         )
         repairs = ((each, min(time_us, limit_us)) for each, time_us in self._repaired_us.items())
         signs = chain(returns, repairs)
         prospect_us = max((time_us for address, time_us in signs if address != sender), default=0)
+        prospect_us = max(prospect_us, self._filled_us.get(sender, 0), self._fragment_us)
         # Half a timeout, so that the usual intervals between evidence extend no wait.
         prospect_us = max(prospect_us, self._first_evidence_us.get(sender, 0) - timeout_us // 2)
         extended_us = max(since_us, self._supplied_us.get(sender, 0))

@@ -19,6 +19,7 @@ from collections.abc import Iterable, Sequence
 from typing import Any, cast
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
+from cellmesh.protocol.core.attachments import list_message_attachments
 from cellmesh.protocol.core.call_log import CallLogs
 from cellmesh.protocol.core.clock import WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.columns import iterate_column
@@ -301,8 +302,8 @@ class NodeState:
         for row in rows:
             if row.address == own_address:
                 for cell in filter(None, (row.position, row.telemetry)):
-                    self._owner.merge_cell(cell, now_us)
-                if self.is_ended:
+                    self._merge_own_cell(cell, now_us)
+                if self.is_ended or self.has_lost_disk:
                     self._update_unacknowledged()
         return self.presence.merge_rows(rows, now_us)
 
@@ -369,20 +370,18 @@ class NodeState:
         return self.presence.disowned_cells
 
     def list_attachments(self, record: Record) -> tuple[Record, ...]:
-        """Return what a node must get together with `record`, and merge before it.
-
-        A reader's first message of a boot may overtake those of a lost disk without a sign of it.
-        """
+        """Return what a node must get together with `record`, and merge before it."""
         if isinstance(record, Cell):
             return list_overwrite_receipts(self.store, record.owner, record.kind)
-        if isinstance(record, Receipt) or record.session_id in dict(record.links):
-            return ()
-        notice = self.store.cells[FORK][record.owner] or self.store.cells[LOSS][record.owner]
-        return (notice,) if notice is not None and min(notice.stamp, record.stamp) >= 0 else ()
+        return () if isinstance(record, Receipt) else list_message_attachments(self.store, record)
 
     def list_missing_messages(self, sender: int, needs_all: bool) -> list[MissingMessages]:
         """Return what the messages for this node wait for; with `needs_all`, any message."""
         return self._gaps.list_missing_messages(sender, needs_all)
+
+    def has_blocked_call(self, sender: int) -> bool:
+        """Return whether an urgent message for this node waits for earlier ones of `sender`."""
+        return self._inbox.has_blocked_call(sender)
 
     def get_row(self, address: int, form: Form, now_us: int) -> Row:
         """Return the held row in `form`, or in the fullest form that is held."""
@@ -426,7 +425,7 @@ class NodeState:
         elif kind == CALL_LOG:
             self._calls.merge_log(cell, created_us, now_us)
         elif owner == self._context.address and kind != FORK:
-            self._owner.merge_cell(cell, now_us)
+            self._merge_own_cell(cell, now_us)
         elif kind in CLIENT_KINDS or kind == END:
             self.presence.merge_cell(cell, created_us, now_us)
         elif is_newer_cell(cell, self.store.cells[kind][owner]):
@@ -441,7 +440,27 @@ class NodeState:
                 self.presence.note_member(owner, is_first, now_us)
                 self._outbox.seal_waiting_messages()
                 self._update_unacknowledged()
+                self.confirmed.note_walk_in()
                 self._inbox.advance_cursor(owner, now_us)
+
+    def _merge_own_cell(self, cell: Cell, now_us: int) -> None:
+        """A disk that lacks a cell may lack messages. Converted stamps differ between holders."""
+        held, loss = self._owner.get_cell(cell.kind), self._owner.get_cell(LOSS)
+        self._owner.merge_cell(cell, now_us)
+        if cell.stamp < 0 or not is_newer_cell(cell, held):
+            return
+        if self._report_loss(loss, cell.stamp, now_us) and (
+            sent := self._outbox.find_send_since(cell.stamp)
+        ):
+            self._publish_record(Cell(sent.owner, FORK, sent.stamp, sent.session_id))
+
+    def _report_loss(self, loss: Cell | None, recovered_stamp: int, now_us: int) -> bool:
+        """Write the loss cell and return True, unless the earlier `loss` covers that stamp."""
+        if is_new := loss is None or loss.stamp < recovered_stamp:
+            self._owner.has_lost_disk = True
+            bound = self._outbox.compute_loss_bound(recovered_stamp, now_us)
+            self._owner.report_loss(bound, now_us)
+        return is_new
 
     def _merge_signed_cell(
         self, cell: Cell, created_us: int, now_us: int, is_written_here: bool
@@ -472,14 +491,13 @@ class NodeState:
             is_lost = self._outbox.merge_message(message, now_us)
             if is_lost and (sent := self._outbox.find_unrelated_send(message)):
                 self._publish_record(Cell(sender, FORK, sent.stamp, sent.session_id))
-            if is_lost and (loss is None or loss.stamp < message.stamp):
-                self._owner.has_lost_disk = True
-                self._owner.report_loss(self._outbox.compute_loss_bound(message, now_us), now_us)
             if is_lost:
+                self._report_loss(loss, message.stamp, now_us)
                 self._report_evictions(now_us)
             return
         self.presence.note_alive((sender,), sent_us, now_us)
-        if (is_below_ring := store.is_below_ring(message)) and not store.may_retain(message):
+        is_below_ring = store.is_below_ring(message)
+        if is_below_ring and not (store.may_retain(message) or self._inbox.can_deliver(message)):
             return
         merged = store.add_message(message)
         store.note_created(message, sent_us)

@@ -9,7 +9,15 @@ from cellmesh.protocol.core.node_state import PENDING_RECEIPTS_KEY
 from cellmesh.protocol.core.outbox import CHAIN_KEY, SENT_KEY_PREFIX, Chain, SentMessage
 from cellmesh.protocol.core.owner import OWN_KEY_PREFIX
 from cellmesh.protocol.core.recipients import map_recipient_names
-from cellmesh.protocol.core.records import CONVERTED_STAMP_OFFSET, LOSS, MEMBER, Cell, Link, Message, Receipt
+from cellmesh.protocol.core.records import (
+    CONVERTED_STAMP_OFFSET,
+    LOSS,
+    MEMBER,
+    Cell,
+    Link,
+    Message,
+    Receipt,
+)
 from cellmesh.protocol.core.store import (
     CELL_KEY_PREFIX,
     MESSAGE_KEY_PREFIX,
