@@ -20,8 +20,10 @@ from cellmesh.live.mesh_directory import (
     KEYS_NAME,
     SCENARIO_NAME,
     TIME_NAME,
+    verify_mesh_files,
     verify_restore_complete,
 )
+from cellmesh.live.modem.radio_directory import read_radio
 from cellmesh.live.pending_items import PENDING_ITEMS_NAME
 from cellmesh.live.store_identity import IDENTITY_NAME
 from cellmesh.live.wall_clock import LEAD_NAME
@@ -52,6 +54,8 @@ def create_backup(directory: DataDirectory, path: Path, node_names: Sequence[str
     verify_restore_complete(directory)
     manifest = directory.read_manifest()
     addresses = resolve_addresses(directory, manifest, node_names)
+    if not node_names and directory.radio_path.exists():
+        read_radio(directory)
     if os.path.lexists(path):
         raise InputError(f"{path} exists already; choose another name for the backup")
 
@@ -95,9 +99,8 @@ def resolve_addresses(
 
 def _list_mesh_paths(directory: DataDirectory, manifest: Manifest) -> list[Path]:
     root = directory.path
-    is_launcher = manifest.share == 0 and not directory.radio_path.exists()
-    for name in (KEYS_NAME, TIME_NAME, SCENARIO_NAME) if is_launcher else ():
-        (root / name).stat()  # The launcher cannot resume without it.
+    if manifest.share == 0 and not directory.radio_path.exists():
+        verify_mesh_files(directory)
     return [
         *(root / name for name in (*SCENARIO_STATE_NAMES, KEYS_NAME, LEAD_NAME)),
         *(root / name for name in (ADMINISTRATOR_NAME, REVOCATIONS_NAME)),

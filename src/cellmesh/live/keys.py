@@ -3,9 +3,10 @@
 from collections.abc import Iterable, Sequence
 
 import msgspec
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from cellmesh.protocol.key_tree import derive_node_labels
-from cellmesh.protocol.provisioning import Member, Network, Provisioning
+from cellmesh.protocol.provisioning import KEY_SIZE_BYTES, Member, Network, Provisioning
 
 
 class NodeKeys(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -13,6 +14,12 @@ class NodeKeys(msgspec.Struct, frozen=True, omit_defaults=True):
     private_key: bytes
     max_tx_power_dbm: int
     key_tree_labels: bytes = b""  # They are not stored, but derived for each agent.
+
+    def has_key_pair(self) -> bool:
+        if len(self.private_key) != KEY_SIZE_BYTES:
+            return False
+        public_key = X25519PrivateKey.from_private_bytes(self.private_key).public_key()
+        return public_key.public_bytes_raw() == self.member.public_key
 
 
 class MeshKeys(msgspec.Struct, frozen=True):

@@ -233,9 +233,7 @@ def load_mesh(directory: DataDirectory, request: MeshRequest) -> StoredMesh:
     ):
         if requested not in (None, stored):
             raise InputError(f"{directory.path} was created with {flag} {stored}, not {requested}")
-    scenario = replace(
-        load_written_scenario(directory.path / SCENARIO_NAME), name=manifest.scenario
-    )
+    scenario = _load_stored_scenario(directory, manifest)
     source = request.scenario_source
     if source is not None and not _is_same_scenario(scenario, load_scenario(source)):
         raise InputError(
@@ -243,11 +241,6 @@ def load_mesh(directory: DataDirectory, request: MeshRequest) -> StoredMesh:
             "omit the scenario to resume, or choose another --data-directory"
         )
     names, added_radios = manifest.node_names[: manifest.scenario_node_count], manifest.added_radios
-    if tuple(node.name for node in scenario.nodes) != names:
-        raise InputError(
-            f"the nodes in {directory.path / SCENARIO_NAME} were edited; restore the names and "
-            f"their order as in {directory.manifest_path}, and use `cellmesh roster`"
-        )
     options = {**manifest.options, **request.options}
     manifest = msgspec.structs.replace(manifest, options=options, node_names=names, added_radios=())
     keys = _read_keys(directory.path / KEYS_NAME)
@@ -271,6 +264,29 @@ def load_mesh(directory: DataDirectory, request: MeshRequest) -> StoredMesh:
             f"{directory.path / SCENARIO_NAME / 'scenario.toml'}: {error}. "
             "Edit that file and resume without a SCENARIO; the stored data is unchanged"
         ) from error
+
+
+def verify_mesh_files(directory: DataDirectory) -> None:
+    """Raise `InputError` for a damaged file without which the launcher cannot resume."""
+    manifest, keys_path = directory.read_manifest(), directory.path / KEYS_NAME
+    TimeCheckpoint(directory).read_time_us()
+    _load_stored_scenario(directory, manifest)
+    keys = _read_keys(keys_path)
+    for address in range(manifest.scenario_node_count):
+        node = keys.nodes.get(address)
+        if node is None or not node.has_key_pair():
+            raise InputError(f"{keys_path} has no valid keys of {manifest.node_names[address]!r}")
+
+
+def _load_stored_scenario(directory: DataDirectory, manifest: Manifest) -> Scenario:
+    scenario = load_written_scenario(directory.path / SCENARIO_NAME)
+    names = manifest.node_names[: manifest.scenario_node_count]
+    if tuple(node.name for node in scenario.nodes) != names:
+        raise InputError(
+            f"the nodes in {directory.path / SCENARIO_NAME} were edited; restore the names and "
+            f"their order as in {directory.manifest_path}, and use `cellmesh roster`"
+        )
+    return replace(scenario, name=manifest.scenario)
 
 
 def _is_same_scenario(stored: Scenario, requested: Scenario) -> bool:

@@ -9,6 +9,7 @@ import itertools
 import os
 import shutil
 from collections.abc import Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,7 +18,6 @@ import msgspec
 from cellmesh.client.directory import DataDirectory, Manifest, decode_manifest
 from cellmesh.errors import InputError
 from cellmesh.live.backup import (
-    GATEWAYS_NAME,
     SCENARIO_STATE_NAMES,
     open_store_copy,
     resolve_addresses,
@@ -31,10 +31,12 @@ from cellmesh.live.mesh_directory import (
     SCENARIO_NAME,
     STALE_MANIFEST_MARKER_NAME,
     lock_directory,
+    verify_mesh_files,
     verify_restore_complete,
 )
 from cellmesh.live.node_lock import lock_for_restore, open_lock_file
 from cellmesh.live.node_store import mark_restored
+from cellmesh.live.restored_gateways import restore_gateway_files
 from cellmesh.live.restored_roster import (
     collect_revocations,
     keep_revocations,
@@ -62,12 +64,20 @@ from cellmesh.storage.store import StoreError
 STAGING_NAME = "restore.tmp"
 
 
-class RestoreResult(NamedTuple):
+@dataclass(slots=True)
+class RestoreResult:
     node_count: int
     created_at: float  # Of the backup.
-    replaced_directory: Path | None  # Holds what the restore replaced, if anything.
-    revoked_names: list[str]  # Those that stay revoked, although the backup has them as members.
-    removed_names: list[str]  # Radios that were added after the backup.
+    replaced_directory: Path | None = None  # Holds what the restore replaced, if anything.
+    revoked_names: Sequence[str] = ()  # They stay revoked, although the backup has them as members.
+    removed_names: Sequence[str] = ()  # Of the radios that were added after the backup.
+    later_gateway_names: Sequence[str] = ()  # Of the files that stay in place of the backup's.
+
+
+class _RestorePlan(NamedTuple):
+    addresses: list[int]  # With the retired ones, whose databases are replaced by none.
+    manifest: Manifest  # Of the directory afterwards.
+    earlier_manifest: Manifest | None
 
 
 def restore_backup(
@@ -77,61 +87,81 @@ def restore_backup(
     archive = BackupArchive(path)
     try:
         with archive, contextlib.ExitStack() as stack:
-            manifest = decode_manifest(path, archive.read_file(directory.manifest_path.name))
             is_whole_mesh = archive.header.is_whole_mesh and not node_names
             if is_whole_mesh:
                 stack.enter_context(lock_directory(directory))
             else:
                 verify_restore_complete(directory)
-            has_manifest = directory.manifest_path.exists()
-            current = directory.read_manifest() if has_manifest or not is_whole_mesh else manifest
-            _verify_same_mesh(directory, archive, manifest, current, is_whole_mesh)
-            if is_whole_mesh:
-                addresses = archive.header.addresses
-            else:
-                addresses = _select_nodes(directory, archive, manifest, current, node_names)
-            is_launcher = is_whole_mesh and KEYS_NAME in archive.header.file_names
-            new_manifest = retire_later_radios(manifest, current) if is_launcher else current
-            if is_launcher:  # With the retired ones, whose databases are replaced by none.
-                added = range(new_manifest.scenario_node_count, len(new_manifest.node_names))
-                addresses = sorted({*addresses, *added})
+            plan = _plan_restore(directory, archive, node_names, is_whole_mesh)
             lock_file = stack.enter_context(open_lock_file(directory))
-            names = new_manifest.map_node_names()
-            for address in addresses:
-                lock_for_restore(lock_file, directory, address, new_manifest.node_names[address])
+            for address in plan.addresses:
+                lock_for_restore(lock_file, directory, address, plan.manifest.node_names[address])
             # Concurrent restores have different nodes. A repeated one clears an interrupted one's.
-            staging = DataDirectory(directory.path / f"{addresses[0]}.{STAGING_NAME}")
+            staging = DataDirectory(directory.path / f"{plan.addresses[0]}.{STAGING_NAME}")
             shutil.rmtree(staging.path, ignore_errors=True)
             stack.callback(shutil.rmtree, staging.path, ignore_errors=True)
-            restored_versions = _stage_files(archive, staging, addresses)
-            versions = collect_revocations(directory, manifest.mesh_id, addresses)
-            versions = keep_revocations(directory, versions | read_revocations(staging.path))
-            replaced = _create_replaced_directory(directory)
-            if is_whole_mesh:
-                write_private_file(directory.path / RESTORE_MARKER_NAME, b"")
-                signed = restore_administrator_file(
-                    directory, staging, versions | restored_versions
-                )
-                versions = keep_revocations(directory, signed)
-                if is_launcher and not has_manifest:
-                    write_private_file(directory.path / STALE_MANIFEST_MARKER_NAME, b"")
-                if new_manifest != current or not has_manifest:
-                    _replace_manifest(directory, replaced, new_manifest)
-                _replace_mesh(directory, staging, replaced, addresses)
-            else:
-                _replace_nodes(directory, staging, replaced, addresses)
-            replaced_directory = replaced.path if _keep_unless_empty(replaced.path) else None
+            return _run_restore(directory, staging, archive, plan, is_whole_mesh)
     except (OSError, StoreError) as error:
         raise InputError(f"cannot restore {path} to {directory.path}: {error}") from error
-    earlier_names = current.map_node_names()
-    kept_addresses = collect_addresses(versions) - collect_addresses(restored_versions)
-    return RestoreResult(
-        len(names.keys() & addresses),
-        archive.header.created_at,
-        replaced_directory,
-        [(earlier_names | names).get(each, f"address-{each}") for each in sorted(kept_addresses)],
-        [name for address, name in earlier_names.items() if names.get(address) != name],
-    )
+
+
+def _plan_restore(
+    directory: DataDirectory, archive: BackupArchive, node_names: Sequence[str], is_whole_mesh: bool
+) -> _RestorePlan:
+    manifest = decode_manifest(archive.path, archive.read_file(directory.manifest_path.name))
+    addresses = archive.header.addresses
+    if is_whole_mesh and not directory.manifest_path.exists():
+        return _RestorePlan(addresses, manifest, None)
+    current = directory.read_manifest()
+    _verify_same_mesh(directory, archive, manifest, current, is_whole_mesh)
+    if not is_whole_mesh:
+        addresses = _select_nodes(directory, archive, manifest, current, node_names)
+    elif KEYS_NAME in archive.header.file_names:
+        manifest = retire_later_radios(manifest, current)
+        added = range(manifest.scenario_node_count, len(manifest.node_names))
+        return _RestorePlan(sorted({*addresses, *added}), manifest, current)
+    return _RestorePlan(addresses, current, current)
+
+
+def _run_restore(
+    directory: DataDirectory,
+    staging: DataDirectory,
+    archive: BackupArchive,
+    plan: _RestorePlan,
+    is_whole_mesh: bool,
+) -> RestoreResult:
+    """After a kill, a whole mesh is unchanged, or is refused until the restore is repeated."""
+    addresses, names = plan.addresses, plan.manifest.map_node_names()
+    result = RestoreResult(len(names.keys() & addresses), archive.header.created_at)
+    restored_versions = _stage_files(archive, staging, addresses)
+    if is_whole_mesh and KEYS_NAME in archive.header.file_names:
+        _verify_staged_mesh(archive, staging)
+    versions = collect_revocations(directory, plan.manifest.mesh_id, addresses)
+    versions = keep_revocations(directory, versions | read_revocations(staging.path))
+    replaced = _create_replaced_directory(directory)
+    if is_whole_mesh:
+        marker_path = directory.path / RESTORE_MARKER_NAME
+        write_private_file(marker_path, b"")
+        signed = restore_administrator_file(directory, staging, versions | restored_versions)
+        versions = keep_revocations(directory, signed)
+        _replace_manifest(directory, staging, replaced, plan)
+        _replace_mesh(directory, staging, replaced, addresses)
+        result.later_gateway_names = restore_gateway_files(
+            directory, staging, replaced, result.created_at
+        )
+        sync_path(directory.path)
+        marker_path.unlink()
+        sync_path(directory.path)
+    else:
+        _replace_nodes(directory, staging, replaced, addresses)
+    result.replaced_directory = replaced.path if _keep_unless_empty(replaced.path) else None
+    earlier_names = (plan.earlier_manifest or plan.manifest).map_node_names()
+    result.removed_names = [name for key, name in earlier_names.items() if names.get(key) != name]
+    result.revoked_names = [
+        (earlier_names | names).get(address, f"address-{address}")
+        for address in sorted(collect_addresses(versions) - collect_addresses(restored_versions))
+    ]
+    return result
 
 
 def _verify_same_mesh(
@@ -147,7 +177,7 @@ def _verify_same_mesh(
             f"{archive.path} is from another mesh: it has mesh_id={manifest.mesh_id}, "
             f"but {directory.path} has mesh_id={current.mesh_id}"
         )
-    if not (is_whole_mesh and directory.manifest_path.exists()):
+    if not is_whole_mesh:
         return
     is_radio = directory.radio_path.name in archive.header.file_names
     if is_radio and (directory.path / KEYS_NAME).exists():
@@ -202,6 +232,15 @@ def _stage_files(archive: BackupArchive, staging: DataDirectory, addresses: list
     return versions
 
 
+def _verify_staged_mesh(archive: BackupArchive, staging: DataDirectory) -> None:
+    """An earlier release backed these files up unread."""
+    try:
+        verify_mesh_files(staging)
+    except InputError as error:
+        cause = str(error).replace(f"{staging.path}/", "")
+        raise InputError(f"{archive.path} holds a damaged file: {cause}") from error
+
+
 def _create_replaced_directory(directory: DataDirectory) -> DataDirectory:
     for index in itertools.count(1):
         replaced = DataDirectory(directory.path / f"replaced-{index}")
@@ -236,18 +275,20 @@ def _replace_nodes(
 
 
 def _replace_manifest(
-    directory: DataDirectory, replaced: DataDirectory, manifest: Manifest
+    directory: DataDirectory, staging: DataDirectory, replaced: DataDirectory, plan: _RestorePlan
 ) -> None:
-    if directory.manifest_path.exists():
+    if plan.manifest == plan.earlier_manifest:
+        return
+    if plan.earlier_manifest:
         shutil.copyfile(directory.manifest_path, replaced.manifest_path)
-    write_private_file(directory.manifest_path, msgspec.json.encode(manifest))
+    elif (staging.path / KEYS_NAME).exists():
+        write_private_file(directory.path / STALE_MANIFEST_MARKER_NAME, b"")
+    write_private_file(directory.manifest_path, msgspec.json.encode(plan.manifest))
 
 
 def _replace_mesh(
     directory: DataDirectory, staging: DataDirectory, replaced: DataDirectory, addresses: list[int]
 ) -> None:
-    """Remove the marker last. After a kill, the directory is refused until a restore completes."""
-    marker_path = directory.path / RESTORE_MARKER_NAME
     names = [KEYS_NAME, directory.radio_path.name, SCENARIO_NAME, *SCENARIO_STATE_NAMES]
     try:
         has_later_lead = read_lead_s(directory) >= read_lead_s(staging)
@@ -267,12 +308,6 @@ def _replace_mesh(
         for origin, destination in (directory, replaced), (staging, directory):
             if os.path.lexists(origin.path / name):
                 (origin.path / name).rename(destination.path / name)
-    # A gateway's records outlast a restore of its node, and it may be running.
-    for path in staging.path.glob(f"{GATEWAYS_NAME}/*"):
-        _add_if_missing(path, directory.path / GATEWAYS_NAME / path.name)
-    sync_path(directory.path)
-    marker_path.unlink()
-    sync_path(directory.path)
 
 
 def _add_if_missing(source: Path, target: Path) -> None:

@@ -75,7 +75,7 @@ class CellNode:
         self.rejected_frame_count += not is_accepted
         # A new clock moves all slots. A refused frame can bring a network key, or call for one.
         has_key_change = (
-            self._context.needs_sync() or self._gossip.key_request_us < self.next_deadline_us
+            self._context.needs_sync() or self._gossip.key_frame_us < self.next_deadline_us
         )
         if not (is_accepted or self._clock.offset_us != offset_us or has_key_change):
             return False

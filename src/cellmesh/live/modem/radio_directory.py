@@ -6,7 +6,11 @@ from dataclasses import replace
 
 import msgspec
 
-from cellmesh.client.administrator_file import AdministratorFile, write_administrator_file
+from cellmesh.client.administrator_file import (
+    ADMINISTRATOR_NAME,
+    AdministratorFile,
+    write_administrator_file,
+)
 from cellmesh.client.directory import DataDirectory, Manifest
 from cellmesh.errors import InputError
 from cellmesh.live.keys import MeshKeys
@@ -86,6 +90,7 @@ def provision_radio(
                 raise InputError(f"another command has just created a mesh in {directory.path}")
             begin_creation(directory, request, is_first_claim)
             write_mesh(directory, mesh)
+        if not (directory.path / ADMINISTRATOR_NAME).exists():  # An earlier backup lacks it.
             write_administrator_file(directory, AdministratorFile(mesh.administrator_key))
         try:  # The manifest is last, so an interrupted command can be repeated.
             write_private_file(output.radio_path, msgspec.json.encode(radio))

@@ -9,10 +9,9 @@ from typing import NamedTuple
 
 import msgspec
 
-from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.core.clock import MILLISECOND_US
 from cellmesh.protocol.core.records import REVOCATION, Cell
-from cellmesh.protocol.core.signed_cells import sign_version
+from cellmesh.protocol.core.signed_cells import compute_switch_ms, sign_version
 from cellmesh.protocol.key_tree import decrypt_secret, encrypt_secret
 
 
@@ -43,10 +42,10 @@ def sign_revocation(
 
 
 def open_revocation(version: Cell, key_tree_labels: bytes, own_address: int) -> Revocation:
-    revoked, delay_s, copies, _ = version.value
+    revoked, _, copies, _ = version.value
     salt = _encode_salt(version.stamp, revoked)
     secret = decrypt_secret(key_tree_labels, own_address, revoked, salt, copies)
-    switch_us = version.stamp * MILLISECOND_US + delay_s * SECOND_US
+    switch_us = compute_switch_ms(version) * MILLISECOND_US
     return Revocation(version, revoked, switch_us, secret or b"")
 
 

@@ -1,13 +1,13 @@
 """The administrator's signed changes to the provisioned roster.
 
-Each is a cell of the address that it concerns, which any node may bring and none can forge. It
+Each is a cell of an address that it concerns, which any node may bring and none can forge. It
 needs no evidence of its writer, so it stays in force while the administrator is off. A revocation
 has a kind of its own. A node cannot tell an old disk from a current one, so it signs whatever it
 holds, and `signed_cells.py` merges the result with the changes that it lacked.
 """
 
-from cellmesh.protocol.context import SECOND_US, NodeContext
-from cellmesh.protocol.core.clock import MeshClock
+from cellmesh.protocol.context import NEVER_US, SECOND_US, NodeContext
+from cellmesh.protocol.core.clock import MILLISECOND_US, MeshClock
 from cellmesh.protocol.core.columns import iterate_column
 from cellmesh.protocol.core.directory import Directory
 from cellmesh.protocol.core.records import REVOCATION, ROSTER, SECOND_MS, SIGNED_KINDS, Cell, Key
@@ -40,7 +40,8 @@ from cellmesh.protocol.signatures import derive_public_key
 from cellmesh.protocol.values import WriteRefusedError
 
 PENDING_KEY = "pending-roster"
-MAX_SWITCH_DELAY_US = 300 * SECOND_US  # journal/roster.md has the measured times of the spread.
+MAX_SWITCH_DELAY_US = 300 * SECOND_US  # journal/key-announcements.md has the times of the spread.
+MIN_SWITCH_DELAY_US = MAX_SWITCH_DELAY_US // 2
 
 
 class Roster:
@@ -57,7 +58,6 @@ class Roster:
         self._store = store
         self._directory = directory
         self._catch_up_us = catch_up_us
-        self._switch_delay_s = min(catch_up_us, MAX_SWITCH_DELAY_US) // SECOND_US
         self._pending_keys: list[Key] = context.load_record(PENDING_KEY, [], list[tuple[int, int]])
         self._revocations: dict[Cell, Revocation] = {}  # By version.
         self.key_periods: list[KeyPeriod] = []
@@ -76,11 +76,9 @@ class Roster:
         """Return the cell for `merge_cell`. Raises `WriteRefusedError`."""
         key, address = change.administrator_key, change.address
         self.validate_signer(key)
-        held = self._store.cells[REVOCATION if change.revoked else ROSTER][address]
-        stamp = max(self._clock.compute_stamp(now_us, SECOND_MS), held.stamp + 1 if held else 0)
         if change.revoked:
-            revoked = self._list_revoked_addresses(change)
-            return sign_revocation(key, address, stamp, revoked, self._switch_delay_s)
+            return self._sign_revocation(change, now_us)
+        stamp = self._compute_stamp(ROSTER, address, now_us)
         value = self._build_entry(change, stamp).to_value(stamp)
         return sign_version(key, Cell(address, ROSTER, stamp, value))
 
@@ -123,7 +121,7 @@ class Roster:
             directory.roster_names.get(address, ()),
             directory.is_on_roster(address),
             directory.is_revoked(address),
-            any(key[0] == address for key in self._pending_keys),
+            self._is_pending(address),
         )
 
     def view_entries(self, first_contact_us: int, now_us: int) -> RosterView:
@@ -136,6 +134,34 @@ class Roster:
             self._clock.is_set,
             now_us < first_contact_us + self._catch_up_us,
         )
+
+    def _is_pending(self, address: int) -> bool:
+        if any(owner == address for owner, _ in self._pending_keys):
+            return True
+        return self._directory.is_revoked(address) and all(
+            version.key in self._pending_keys
+            for version, revocation in self._revocations.items()
+            if address in revocation.addresses
+        )
+
+    def _compute_stamp(self, kind: int, owner: int, now_us: int) -> int:
+        held = self._store.cells[kind][owner]
+        return max(self._clock.compute_stamp(now_us, SECOND_MS), held.stamp + 1 if held else 0)
+
+    def _sign_revocation(self, change: RosterChange, now_us: int) -> Cell:
+        """While it has time to spread, it takes the cell and the key change of the last one.
+
+        Of many revocations in a row, only one record then has to cross the mesh.
+        """
+        owner, switch_us = change.address, NEVER_US
+        for period in self.key_periods[-1:]:
+            if period.start_us >= now_us + self._clock.offset_us + MIN_SWITCH_DELAY_US:
+                last = max(period.revocations, key=lambda each: each.switch_us)
+                owner, switch_us = last.version.owner, last.switch_us
+        stamp = self._compute_stamp(REVOCATION, owner, now_us)
+        delay_s = max(0, min(switch_us - stamp * MILLISECOND_US, MAX_SWITCH_DELAY_US)) // SECOND_US
+        revoked = self._list_revoked_addresses(change)
+        return sign_revocation(change.administrator_key, owner, stamp, revoked, delay_s)
 
     def _list_exposed_addresses(self) -> tuple[int, ...]:
         """Two revocations that were signed without knowledge of each other leave one."""
@@ -205,6 +231,8 @@ class Roster:
             self._directory.set_entry(member, names)
             context.emit_event(RosterChanged(address, versions[0].stamp, channels))
             return
+        for version in [x for x in self._revocations if x.owner == address and x not in versions]:
+            del self._revocations[version]
         for version in (each for each in versions if each not in self._revocations):
             revocation = open_revocation(
                 version, context.provisioning.key_tree_labels, context.address

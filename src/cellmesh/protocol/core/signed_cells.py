@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from cellmesh.protocol.core.records import ROSTER, Cell
+from cellmesh.protocol.core.records import ROSTER, SECOND_MS, Cell
 from cellmesh.protocol.signatures import is_signature_valid, sign_data
 
 Identity = tuple[str, str, bytes]  # The name, the kind and the public key.
@@ -80,10 +80,15 @@ def compute_entry(cell: Cell) -> Entry:
     return assigned._replace(names=names, identity=entries[-1].identity, name_stamp=name_stamp)
 
 
+def compute_switch_ms(revocation: Cell) -> int:
+    """Return the time of the mesh clock from which that version's secret is in force."""
+    return revocation.stamp + int(revocation.value[1]) * SECOND_MS
+
+
 def _subsumes_version(later: Cell, version: Cell) -> bool:
-    """No revocation does: the earlier one's key is in force until the later one's switch."""
-    if version.kind != ROSTER:
-        return False
+    if version.kind != ROSTER:  # Its key is in force until the later one's switch.
+        is_superset = set(later.value[0]) >= set(version.value[0])
+        return is_superset and compute_switch_ms(later) <= compute_switch_ms(version)
     new, old = Entry.from_version(later), Entry.from_version(version)
     return (
         set(new.names) >= set(old.names)

@@ -11,7 +11,6 @@ import math
 from dataclasses import dataclass
 
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
-from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import REVOCATION, Cell
@@ -33,10 +32,13 @@ from cellmesh.protocol.wire.frames import CallMarker, Fragment, Update
 
 ANSWERING_RELAY_COUNT = 2  # About so many of the relays in range answer one refused frame.
 LAPS_PER_TURN = 8  # Over time, announcements take the airtime of one turn in so many laps,
-BURST_TURN_COUNT = 14  # after that of so many at once.
-ANSWER_RESERVE_TURNS = 8  # The announcements in turns leave so much of that to the answers.
-DENSE_WAIT_LAPS = 2  # Before the first answer among many relays, whose turns mostly suffice.
+BURST_TURN_COUNT = 18  # after that of so many at once.
+ANSWER_RESERVE_TURNS = 6  # The announcements in turns leave so much of that to the answers.
+REFUND_TURN_COUNT = 3  # For each node that joins the key, which no revoked radio can feign.
+ANSWER_WAIT_LAPS = 2  # Before the first answer, since the relays' turns mostly suffice.
 WINDOW_PROBABILITY = 0.7  # Two nodes that start together then hear each other, and one stops.
+OWN_WINDOW_PROBABILITY = 1 / 3  # The frames around the receiver may be those of this clock.
+RANK_HALVING_DB = 12  # A near node answers first, because its frames are captured.
 MAX_ANSWER_TURNS = 1.5  # The airtime of a long frame, which the least budget holds.
 
 
@@ -52,6 +54,29 @@ class _Progress:
         return bool(self.index or self.offset)
 
 
+class _Budget:
+    """A token bucket of airtime."""
+
+    def __init__(self, context: NodeContext, grid: SlotGrid) -> None:
+        self._airtimes_us = context.radio.airtime_us
+        self._turn_airtime_us = grid.airtimes_us[SlotKind.TURN]
+        self._turn_cost_us = LAPS_PER_TURN * grid.turn_interval_us
+        self._repaid_us = 0
+
+    def get_available_us(self, reserve_turns: int = 0) -> int:
+        """Return the time from which it has a frame beside that reserve."""
+        return self._repaid_us - (BURST_TURN_COUNT - reserve_turns) * self._turn_cost_us
+
+    def spend_airtime(self, size_bytes: int, now_us: int) -> None:
+        """Heard frames leave no debt beyond the last one."""
+        start_us = max(now_us, self._repaid_us - max(0, self.get_available_us() - now_us))
+        share = self._airtimes_us[size_bytes] / self._turn_airtime_us
+        self._repaid_us = start_us + round(share * self._turn_cost_us)
+
+    def refund_turns(self, turn_count: int) -> None:
+        self._repaid_us -= turn_count * self._turn_cost_us
+
+
 class KeyAnnouncer:
     def __init__(
         self, context: NodeContext, grid: SlotGrid, state: NodeState, framer: Framer
@@ -63,8 +88,8 @@ class KeyAnnouncer:
         self._fragmenter = Fragmenter(context.network)  # Its fragments are not trusted.
         self._turn_progress, self._answer_progress = _Progress(), _Progress()
         self._is_turn_due = False
-        self._turn_cost_us = LAPS_PER_TURN * grid.turn_interval_us
-        self._spent_until_us = 0
+        self._own_budget = _Budget(context, grid)
+        self._answer_budget = _Budget(context, grid)  # For the answers that it sends or hears.
         self._refused_us = self._wait_end_us = DISTANT_PAST_US
         self._other_offset_us = 0  # The last refused frame's clock minus the monotonic one.
         self._is_answer_long = True
@@ -72,7 +97,9 @@ class KeyAnnouncer:
         self.relay_count = 0
         self.requester = KeyRequester(context, grid, framer.keys.announcement_key)
 
-    def receive_refused_frame(self, payload: bytes, request_us: int, now_us: int) -> None:
+    def receive_refused_frame(
+        self, payload: bytes, margin_db: float, request_us: int, now_us: int
+    ) -> None:
         """Take a frame that `Framer` has refused. Raises MalformedFrameError."""
         keys, mesh_us = self._framer.keys, request_us + self._state.clock.offset_us
         has_clock, (retired_keys, accepted_keys) = (
@@ -93,9 +120,9 @@ class KeyAnnouncer:
         # A short header also fails on another clock. With the clock, only the key can differ.
         min_slot = self._grid.find_next_slot(mesh_us) - PAST_SLOT_COUNT
         if has_clock:
-            self._note_other_key(read_clock_slot(payload), request_us, now_us)
+            self._note_other_key(read_clock_slot(payload), margin_db, request_us, now_us)
         elif opened := open_with_keys(retired_keys, payload, min_slot):
-            self._note_other_key(opened[0].slot, request_us, now_us)
+            self._note_other_key(opened[0].slot, margin_db, request_us, now_us)
 
     def claim_turn(self, now_us: int) -> bool:
         """Return whether this relay's turn is an announcement."""
@@ -103,7 +130,7 @@ class KeyAnnouncer:
             return False
         self._is_turn_due = False
         is_drawn = self._context.rng.random() * (1 + self.relay_count) < ANSWERING_RELAY_COUNT
-        has_budget = self._get_budget_us(ANSWER_RESERVE_TURNS) <= now_us
+        has_budget = self._own_budget.get_available_us(ANSWER_RESERVE_TURNS) <= now_us
         return has_budget and (is_drawn or self._turn_progress.has_started)
 
     def build_turn(self, slot: int, now_us: int) -> OutgoingFrame | None:
@@ -145,8 +172,11 @@ class KeyAnnouncer:
         progress.offset = (fragment.offset + len(fragment.data)) % fragment.size_bytes
         progress.index = (progress.index + (not progress.offset)) % len(versions)
         size_bytes = len(body.writer.to_bytes()) + count_overhead_bytes(True)
-        is_turn = progress is self._turn_progress
-        self._spend_budget(self._grid.sizes_bytes[SlotKind.TURN] if is_turn else size_bytes, now_us)
+        if progress is self._turn_progress:
+            size_bytes = self._grid.sizes_bytes[SlotKind.TURN]
+        else:
+            self._answer_budget.spend_airtime(size_bytes, now_us)
+        self._own_budget.spend_airtime(size_bytes, now_us)
         return OutgoingFrame(True, body, is_announcement=True)
 
     def _receive_announcement(self, header: Header, body: bytes, now_us: int) -> None:
@@ -159,40 +189,36 @@ class KeyAnnouncer:
                 # The sender of another revocation may itself be the node that lacks this one.
                 is_same = list(map(get_short_fingerprint, own)) == [item.content.fingerprint]
                 if is_same and isinstance(items[0], CallMarker):
-                    self._spend_budget(len(body) + count_overhead_bytes(True), now_us)
+                    self._answer_budget.spend_airtime(
+                        len(body) + count_overhead_bytes(True), now_us
+                    )
                     self._end_answer(now_us)
                 self._merge_fragment(item.content, now_us)
 
-    def _note_other_key(self, slot: int, request_us: int, now_us: int) -> None:
+    def _note_other_key(self, slot: int, margin_db: float, request_us: int, now_us: int) -> None:
         grid, self._is_turn_due = self._grid, True
         self._other_offset_us = grid.get_start_us(slot) - request_us
+        if joined_count := self._framer.take_joined_count():
+            self._own_budget.refund_turns(REFUND_TURN_COUNT * joined_count)
+            self._answer_budget.refund_turns(REFUND_TURN_COUNT * joined_count)
         if now_us > self._refused_us + grid.catch_up_us:
-            wait_laps = DENSE_WAIT_LAPS * (self.relay_count >= MAX_SPARSE_COUNT)
-            self._wait_end_us = now_us + wait_laps * grid.lap_us
+            self._wait_end_us = now_us + ANSWER_WAIT_LAPS * grid.lap_us
             self._is_answer_long = True
         self._refused_us = now_us
         if now_us >= self._wait_end_us and self.answer_us == NEVER_US and self._state.clock.is_set:
             rank = self._context.rng.random() * self._framer.count_senders()  # As for an offer.
+            rank /= 2 ** (margin_db // RANK_HALVING_DB)
             delay_rounds = 0.5 + DOUBLING_ROUNDS * math.log2(1 + rank)
             self._plan_answer(now_us + round(delay_rounds * grid.round_us))
 
-    def _get_budget_us(self, reserve_turns: int) -> int:
-        """Return the time from which the budget has an announcement beside that reserve."""
-        return self._spent_until_us - (BURST_TURN_COUNT - reserve_turns) * self._turn_cost_us
-
-    def _spend_budget(self, size_bytes: int, now_us: int) -> None:
-        """A heard answer counts too, so that a node's neighbours share one budget."""
-        share = self._context.radio.airtime_us[size_bytes] / self._grid.airtimes_us[SlotKind.TURN]
-        start_us = min(self._spent_until_us, now_us + BURST_TURN_COUNT * self._turn_cost_us)
-        self._spent_until_us = max(start_us, now_us) + round(share * self._turn_cost_us)
-
     def _plan_answer(self, earliest_us: int) -> None:
-        """Choose a window of the other clock."""
-        grid, earliest_us = self._grid, max(earliest_us, self._get_budget_us(0))
-        first_slot = grid.find_next_slot(earliest_us + self._other_offset_us)
-        skip_count = self._context.rng.random() > WINDOW_PROBABILITY
-        window = grid.find_slot(SlotKind.WINDOW, first_slot, skip_count)
-        self.answer_us = grid.get_start_us(window) - self._other_offset_us
+        grid, rng, budgets = self._grid, self._context.rng, (self._own_budget, self._answer_budget)
+        earliest_us = max(earliest_us, *(each.get_available_us() for each in budgets))
+        is_own = rng.random() < OWN_WINDOW_PROBABILITY
+        offset_us = self._state.clock.offset_us if is_own else self._other_offset_us
+        first_slot = grid.find_next_slot(earliest_us + offset_us)
+        window = grid.find_slot(SlotKind.WINDOW, first_slot, rng.random() > WINDOW_PROBABILITY)
+        self.answer_us = grid.get_start_us(window) - offset_us
 
     def _end_answer(self, now_us: int) -> None:
         self._wait_end_us = now_us + self._grid.lap_us

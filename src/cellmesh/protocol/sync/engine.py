@@ -51,7 +51,6 @@ class Activity(Enum):
     BORROWED_TURN = auto()
     CALL = auto()  # Urgent records or bulletins, outside this node's own slots.
     ADVERTISEMENT = auto()
-    ANNOUNCEMENT = auto()  # Of the network key, in a window.
     PEER_FRAME = auto()
     RENEWAL = auto()  # A radio's exact liveness set, in a window.
     CLOCK_TURN = auto()  # An empty frame with the clock. It does not make its sender a relay.
@@ -118,15 +117,17 @@ class Gossip:
         self._listen_us, self._has_free_window = self._review_us, False
 
     @property
-    def key_request_us(self) -> int:
-        return NEVER_US if self._clock.is_set else self._announcer.requester.due_us
+    def key_frame_us(self) -> int:
+        """The time of the next request or answer for the network key. They are in no own slot."""
+        announcer = self._announcer
+        return announcer.answer_us if self._clock.is_set else announcer.requester.due_us
 
     def plan_slots(self, earliest_us: int, now_us: int) -> int:
         """Choose slots that start at or after `earliest_us`; return the time of the next timer."""
         grid, slots, offset_us = self.grid, self._slots, self._clock.offset_us
         self._records.spread_changes(now_us)
         if not self._clock.is_set:
-            return min(self._review_us, self.key_request_us)
+            return min(self._review_us, self.key_frame_us)
         first_slot = max(grid.find_next_slot(earliest_us + offset_us), self._last_slot + 1)
         if Activity.REPORT not in slots:
             slots[Activity.REPORT] = self.uplink.find_report_slot(first_slot)
@@ -149,8 +150,6 @@ class Gossip:
         has_calls = self._window.calls.has_calls() or self._bulletins.has_records()
         if has_calls and Activity.CALL not in slots:
             slots[Activity.CALL] = self._find_call_slot(first_slot)
-        if now_us >= self._announcer.window_due_us and Activity.ANNOUNCEMENT not in slots:
-            slots[Activity.ANNOUNCEMENT] = grid.find_slot(SlotKind.WINDOW, first_slot)
         # On another clock, a relay's turns may always collide with its neighbours' turns.
         needs_reports = (
             self.relay is None
@@ -164,6 +163,7 @@ class Gossip:
         ):
             slots[Activity.EXTRA_REPORT] = slot
         slot_us = grid.get_start_us(min(slots.values())) - offset_us
+        slot_us = min(slot_us, self.key_frame_us)
         return min(slot_us, self._review_us, self._store_clock_us, self._sense_us)
 
     def handle_timer(self, now_us: int) -> None:
@@ -173,8 +173,8 @@ class Gossip:
                 del self._slots[activity]
                 if slot > self._last_slot and mesh_us <= grid.get_deadline_us(slot):
                     self._use_slot(activity, slot, now_us)
-        if now_us >= self.key_request_us:
-            self._request_key(now_us)
+        if now_us >= self.key_frame_us:
+            (self._announce_key if self._clock.is_set else self._request_key)(now_us)
         if self._context.effects.transmission is not None:
             return  # A sync would delay it.
         if now_us >= self._sense_us:
@@ -194,7 +194,9 @@ class Gossip:
             return False
         request_us = arrival_us - radio.airtime_us[len(payload)] - radio.turnaround_us
         if (frame := self._framer.open_payload(request_us, payload)) is None:
-            self._announcer.receive_refused_frame(payload, request_us, now_us)
+            self._announcer.receive_refused_frame(
+                payload, rssi_dbm - radio.sensitivity_dbm, request_us, now_us
+            )
             if not self._clock.is_set:  # A mesh is running, and this wall clock may be wrong.
                 max_listen_us = self._listen_us + MAX_LISTEN_LAPS * self.grid.turn_interval_us
                 self._review_us = min(now_us + self._listen_us, max_listen_us)
@@ -225,6 +227,20 @@ class Gossip:
             self._review_us = max(self._review_us, now_us + self.grid.round_us)
         requester.note_request(now_us)
 
+    def _announce_key(self, now_us: int) -> None:
+        context, grid, mesh_us = self._context, self.grid, now_us + self._clock.offset_us
+        slot = grid.find_next_slot(mesh_us - SYNC_DURATION_US)
+        is_idle = context.effects.transmission is None and not self._state.is_revoked
+        is_idle &= grid.get_start_us(self._last_slot + 1) <= mesh_us + SYNC_DURATION_US
+        balance_us = self._budget.get_balance_us(now_us) - self._budget.notice_reserve_us
+        if frame := self._announcer.build_answer(slot, balance_us * is_idle, now_us):
+            context.effects.transmission = sent = self._framer.create_transmission(frame, slot, ())
+            airtime_us = context.radio.airtime_us[len(sent.payload)]
+            end_us = mesh_us + airtime_us + 2 * context.radio.turnaround_us
+            self._last_slot, self._sense_us = max(slot, grid.find_next_slot(end_us) - 1), NEVER_US
+            self._budget.spend_airtime(now_us, airtime_us)
+            self._store_clock_us = now_us
+
     def _synchronize_clock(self, slot: int, request_us: int, now_us: int) -> bool:
         """Return whether the frame was on time. One that sets the clock may be a replay."""
         if not self._clock.is_set:
@@ -247,6 +263,7 @@ class Gossip:
         self._offers.relay_count = len(self._neighbours.list_relays(now_us))
         if grid.are_turns_limited:
             self._liveness.renewals.peers = self._backbone.list_renewal_peers(now_us)
+        self._announcer.relay_count = self._offers.relay_count
         self.uplink.confirmations.relay_count = self._offers.relay_count
         margins_db = self._backbone.list_repeater_margins(now_us)
         self._window.calls.margin_db = self.uplink.reporter.best_margin_db = max(
@@ -321,15 +338,12 @@ class Gossip:
         elif self._budget.get_balance_us(now_us) < self._compute_min_balance_us(slot, now_us):
             if activity is Activity.TURN and self.relay is not None and grid.are_turns_limited:
                 frame = self._build_liveness_turn(slot, now_us)
-        elif activity is Activity.ANNOUNCEMENT:
-            if now_us >= self._announcer.window_due_us:
-                frame = self._announcer.build_frame(slot, now_us)
         elif (
             activity is Activity.TURN
             and not (self.relay and self.relay.is_leaf)
-            and self._announcer.claim_turn(self._offers.relay_count, now_us)
+            and self._announcer.claim_turn(now_us)
         ):
-            frame = self._announcer.build_frame(slot, now_us)
+            frame = self._announcer.build_turn(slot, now_us)
         elif is_advertisement:
             frame = self._build_advertisement(slot, now_us)
         elif is_probe or activity is Activity.CLOCK_TURN:

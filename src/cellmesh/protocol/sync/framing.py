@@ -42,6 +42,7 @@ class Framer:
         self._last_frames: dict[int, tuple[int, int]] = {}  # By sender: (session id, slot).
         # Each stays until it is heard on time, or this node sends its clock.
         self._lagging_senders: set[int] = set()
+        self._key, self._key_senders, self._joined_count = b"", set[int](), 0
 
     @property
     def has_lagging_neighbour(self) -> bool:
@@ -50,6 +51,11 @@ class Framer:
     def count_senders(self) -> int:
         """Return the number of nodes of which this boot has accepted a frame."""
         return len(self._last_frames)
+
+    def take_joined_count(self) -> int:
+        """Return how many senders were first heard under the present key since the last call."""
+        count, self._joined_count = self._joined_count, 0
+        return count
 
     def create_frame(
         self, slot: int, has_clock: bool = False, slot_count: int = 1
@@ -103,6 +109,11 @@ class Framer:
         origin = self.create_origin(sender, session_id, slot)
         items = decode_items(network, origin, body)
         self._last_frames[sender] = (session_id, slot)
+        if keys[0] != self._key:
+            self._key, self._key_senders = keys[0], set()
+        if sender not in self._key_senders:
+            self._key_senders.add(sender)
+            self._joined_count += 1
         # A turn that is late by less than its slot still overlaps this node's reports.
         if 2 * (mesh_us - origin.time_us) > self._grid.airtimes_us[SlotKind.REPORT]:
             self._lagging_senders.add(sender)

@@ -24,6 +24,7 @@ from cellmesh.protocol.core.records import (
     is_end,
     is_urgent,
 )
+from cellmesh.protocol.core.roster import MAX_SWITCH_DELAY_US
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.acknowledgements import PendingAcknowledgements
 from cellmesh.protocol.sync.bulletins import BulletinBudget, is_bulletin, list_offsets
@@ -212,7 +213,7 @@ class Relay:
         # An earlier message may arrive after the urgent one, whose readers then wait for it.
         if has_priority := queue.has_urgent_successor(record):
             limit = URGENT_EXPOSURE
-        has_priority |= is_urgent(record)
+        has_priority |= is_urgent(record) or self._is_key_change_near(record, created_us, now_us)
         item = queue.push_record(record, limit, created_us, now_us, has_priority)
         is_estimated = self.coverage.zones and limit > OLD_EXPOSURE and not has_priority
         if is_estimated and not isinstance(record, Cell):
@@ -241,7 +242,7 @@ class Relay:
     def add_urgent_records(self, body: FrameBody, now_us: int) -> None:
         """They go by exposure alone: in a round robin of owners, a call would yield to all."""
         items = [item for item in chain(*self.queue.list_due_items(now_us)) if item.is_urgent]
-        items.sort(key=lambda item: item.exposure)
+        items.sort(key=lambda item: (is_bulletin(item.record), item.exposure))
         self._add_items(body, items, 0)
 
     def add_bulletins(self, body: FrameBody, now_us: int) -> None:
@@ -399,6 +400,15 @@ class Relay:
             return OLD_EXPOSURE
         return (
             TRANSIT_EXPOSURE if is_transit and self.queue.has_parallel_paths() else MESSAGE_EXPOSURE
+        )
+
+    def _is_key_change_near(self, record: Record, created_us: int, now_us: int) -> bool:
+        """A single path is cut where the revocation is then. Parallel ones have `add_bulletins`."""
+        return (
+            isinstance(record, Cell)
+            and record.kind == REVOCATION
+            and now_us < created_us + MAX_SWITCH_DELAY_US
+            and not self.queue.has_parallel_paths()
         )
 
     def _repeat_ends(self, now_us: int) -> None:

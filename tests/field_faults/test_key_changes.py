@@ -1,0 +1,89 @@
+"""How soon a revocation, and the network key with it, reaches nodes that are far or were away."""
+
+import math
+from itertools import combinations, pairwise
+
+import pytest
+
+from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
+from cellmesh.protocol.core.records import REVOCATION
+from cellmesh.protocol.interface import OwnerState
+from cellmesh.scenario.model import Link, Node, NodeKind, RadioConfig, Scenario, Settings
+from cellmesh.simulation.setup import RunSetup
+from cellmesh.simulation.stepping import Simulation
+from tests.field_faults.test_roster import change_roster, view_roster, wait_for_text
+
+LINK_LOSS_DB = 125
+# A group that rejoins later reports running radios gone.
+REJOIN_TIMEOUT_S = GONE_TIMEOUT_US / 1e6 * 2 / 3
+
+
+def start_linked_mesh(names, pairs, **settings):
+    """Only `pairs` hear each other. A name that starts with "ridge" is a repeater's."""
+    nodes = tuple(
+        Node(name, NodeKind.REPEATER, 45, -120 + index / 1000, 15, 27, ())
+        if name.startswith("ridge")
+        else Node(name, NodeKind.HANDHELD, 45, -120 + index / 1000, 1.5, 22, ("#all",))
+        for index, name in enumerate(names)
+    )
+    linked = set(map(frozenset, pairs))
+    links = tuple(
+        Link(first, second, LINK_LOSS_DB if {names[first], names[second]} in linked else math.inf)
+        for first, second in combinations(range(len(names)), 2)
+    )
+    scenario = Scenario("links", Settings(duration_s=6000, **settings), nodes, links=links)
+    return Simulation(RunSetup(scenario))
+
+
+def has_revocation(mesh, readers, name):
+    return all(mesh.get_owner(reader, name).is_revoked for reader in readers)
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3, 4])
+def test_crew_on_another_clock_gets_the_key_through_a_radio_that_does_not_relay(seed):
+    near, far = ["ridge-near", "ana", "ben", "cho", "bridge"], ["ridge-far", "dev", "eve", "fay"]
+    lost = ["lost-1", "lost-2", "lost-3"]
+    pairs = [*combinations(near, 2), *combinations(far, 2), ("bridge", "ridge-far")]
+    mesh = start_linked_mesh(near + far + lost, pairs, seed=seed)
+    mesh.advance(100)
+    mesh.apply_action("crash", far + lost)
+    for name in lost:
+        change_roster(mesh, "revoke", name)
+    mesh.advance(500)
+    mesh.apply_action("start", far)
+    mesh.wait_until(lambda: has_revocation(mesh, far, lost[-1]), REJOIN_TIMEOUT_S)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_revocation_does_not_split_a_chain_under_a_duty_cycle_limit(seed):
+    repeaters, radios = [f"ridge-{index}" for index in range(4)], ["ana", "ben", "cho", "dev"]
+    pairs = [*pairwise(repeaters), *zip(repeaters, radios, strict=True)]
+    radio = RadioConfig(max_duty_cycle=0.01)
+    mesh = start_linked_mesh([*repeaters, *radios, "lost"], pairs, seed=seed, radio=radio)
+    mesh.advance(1800)
+    change_roster(mesh, "revoke", "lost")
+    mesh.wait_until(lambda: has_revocation(mesh, repeaters + radios, "lost"), REJOIN_TIMEOUT_S)
+    mesh.send_message("dev", "ana", "help", urgent=True)
+    wait_for_text(mesh, "ana", "help", REJOIN_TIMEOUT_S)
+    for _ in range(40):
+        mesh.advance(30)
+        for reader, owner in (("ana", "dev"), ("dev", "ana")):
+            assert mesh.get_owner(reader, owner).state is not OwnerState.GONE
+
+
+def test_revocations_in_a_row_share_one_record_and_one_key_change(start_mesh):
+    lost = [f"lost-{index}" for index in range(10)]
+    mesh = start_mesh(("ana", "ben", *lost), duration_s=1200)
+    mesh.apply_action("crash", lost)
+    start_us = mesh.now_us
+    for name in lost:
+        change_roster(mesh, "revoke", name)
+        assert view_roster(mesh, "ana").entries[mesh.get_index(name)].is_pending
+        mesh.advance(3)
+    mesh.wait_until(lambda: has_revocation(mesh, ["ridge", "ben"], lost[-1]), 200)
+    state = mesh.get_node("ben")._state
+    records = [each for each in state.store.iterate_records() if each[1] == REVOCATION]
+    assert (len(records), len(state.roster.key_periods)) == (1, 1)
+    assert mesh.now_us + view_roster(mesh, "ben").key_switch_in_us <= start_us + 301e6
+    assert mesh.finish().violations == []
+    assert not any(each.is_pending for each in view_roster(mesh, "ana").entries)
