@@ -144,7 +144,8 @@ class ItemGenerator:
                 return join_logs(log, log)
             case records.END:
                 cells = (self._draw_optional_cell(0, each) for each in ROW_KINDS)
-                notice = (*(cell and cell[2:] for cell in cells), self._draw_text_hash())
+                flags = rng.choice(((), (True,)))
+                notice = (*(cell and cell[2:] for cell in cells), *flags, self._draw_text_hash())
                 return rng.choice((None, notice, notice))
             case records.MEMBER:
                 channels = self._draw_tuple(lambda: rng.choice(("#all", "#" + self._draw_text())))

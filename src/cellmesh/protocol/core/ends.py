@@ -10,7 +10,15 @@ from itertools import product
 
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
 from cellmesh.protocol.core.clock import MILLISECOND_US, MeshClock
-from cellmesh.protocol.core.records import END, TEXT_KINDS, Cell, compute_text_hash
+from cellmesh.protocol.core.records import (
+    END,
+    SECOND_MS,
+    TEXT_KINDS,
+    Cell,
+    compute_text_hash,
+    has_dated_cells,
+)
+from cellmesh.protocol.core.rows import TICK_MS
 from cellmesh.protocol.core.store import RecordStore
 
 END_MARGIN_US = 35 * SECOND_US  # A node stops within 30 s of its end, whose age is rounded.
@@ -24,6 +32,13 @@ def find_last_end(store: RecordStore, address: int) -> Cell | None:
         return None
     cells = (store.cells[kind][address] for kind in store.list_client_kinds(address))
     return None if any(cell and cell.stamp > end.stamp for cell in cells) else end
+
+
+def compute_written_us(last: Cell, end: Cell, ended_us: int) -> int:
+    """Return a lower bound of the time of a cell that `end` carries, from that of `end`."""
+    if ended_us == DISTANT_PAST_US or not has_dated_cells(end):
+        return DISTANT_PAST_US
+    return ended_us - (end.stamp + SECOND_MS - last.stamp // TICK_MS * TICK_MS) * MILLISECOND_US
 
 
 def has_last_texts(store: RecordStore, end: Cell) -> bool:

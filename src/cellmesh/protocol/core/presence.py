@@ -12,7 +12,7 @@ from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US, Node
 from cellmesh.protocol.core.clock import MILLISECOND_US, WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.columns import create_table
 from cellmesh.protocol.core.directory import Directory
-from cellmesh.protocol.core.ends import END_MARGIN_US, Ends, has_last_texts
+from cellmesh.protocol.core.ends import END_MARGIN_US, Ends, compute_written_us, has_last_texts
 from cellmesh.protocol.core.records import (
     BASIC_KINDS,
     CLIENT_KINDS,
@@ -130,6 +130,8 @@ class Presence:
                 if is_newer_cell(last, store.cells[last.kind][address]):
                     self._set_cell(last, DISTANT_PAST_US, now_us)
                     store.store_cell(last)
+                if last == store.cells[last.kind][address]:
+                    store.note_created(last, compute_written_us(last, cell, written_us))
             self._prove_full_row(address, position, telemetry, cell.value[-1], written_us)
         elif kind not in (END, TELEMETRY):  # The telemetry's proof is that of a full row.
             self._proofs_us[kind][address] = max(self._proofs_us[kind][address], written_us)

@@ -28,8 +28,9 @@ IDENTITY, POSITION, TELEMETRY, STATUS, EMERGENCY = BASIC_KINDS = tuple(map(int, 
 CLIENT_KINDS = frozenset((*BASIC_KINDS, *PLACE_KINDS))
 ROW_KINDS = (POSITION, TELEMETRY)
 TEXT_KINDS = (IDENTITY, STATUS, EMERGENCY)  # An owner's places count as text cells too.
-# A clean shutdown: (position, telemetry, text hash), each cell as (stamp, value) or None.
-END = 5  # The value None cancels it.
+# A clean shutdown: (position, telemetry, text hash), each cell as (stamp, value) or None. True
+# precedes the hash if the stamps give the cells' ages. The value None cancels the shutdown.
+END = 5
 MEMBER = 6  # A walk-in's identity: (name, kind, channels, public key).
 SITE = 7  # Where a repeater stands, in units of `SITE_UNIT_M`.
 FORK = 8  # Any node writes it: the session, and the stamp, of a message that revealed a lost disk.
@@ -184,6 +185,10 @@ def list_last_cells(end: Cell) -> list[Cell | None]:
     """Return the position and the telemetry that `end` carries."""
     pairs = zip(ROW_KINDS, end.value, strict=False)
     return [fields and Cell(end.owner, kind, *fields) for kind, fields in pairs]
+
+
+def has_dated_cells(end: Cell) -> bool:
+    return len(end.value) > len(ROW_KINDS) + 1
 
 
 def get_chain_id(session_id: int) -> int:

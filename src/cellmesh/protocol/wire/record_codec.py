@@ -28,6 +28,7 @@ from cellmesh.protocol.core.records import (
     Receipt,
     Record,
     get_chain_id,
+    has_dated_cells,
 )
 from cellmesh.protocol.core.rows import TICK_MS
 from cellmesh.protocol.provisioning import ADDRESS_BITS, Network
@@ -168,6 +169,7 @@ def _write_cell(writer: BitWriter, network: Network, cell: Cell, context: Record
             if writer.write_flag(fields is not None):
                 _write_stamp(writer, fields[0], cell.stamp, TICK_MS)
                 write_value(writer, kind, fields[1])
+        writer.write_flag(has_dated_cells(cell))
         _write_implied(writer, cell.value[-1], 0, TEXT_HASH_BITS)
     else:
         write_value(writer, cell.kind, cell.value)
@@ -195,7 +197,8 @@ def _read_cell(reader: BitReader, network: Network, context: RecordContext) -> C
         else None
         for each in ROW_KINDS
     ]
-    return Cell(owner, kind, stamp, (*cells, _read_implied(reader, 0, TEXT_HASH_BITS)))
+    flags = (True,) * reader.read_flag()
+    return Cell(owner, kind, stamp, (*cells, *flags, _read_implied(reader, 0, TEXT_HASH_BITS)))
 
 
 def write_id(

@@ -1,0 +1,30 @@
+# On hills, thousands of running radios were reported gone
+
+**Found by** a model tester, who put Millbrook on the bundled `jacksboro` terrain. No fault is needed.
+
+**Symptom.** 3,342 false gone reports in one run, nearly all at one crew and one truck.
+
+**Cause.** A relay sends a liveness set when its readers' evidence is old, and it counted the sets that it overheard as sent to them.
+On a summit it overhears 18 repeaters, and so sent a set in 5% of its turns. The crew behind the ridge heard only that one.
+
+**Fix.** Among many relays, each also keeps the newest evidence of each owner in its *own* turns. From an age of 7 minutes that is a risk like
+any other, so the existing choice of sets and heartbeats renews it, whatever the relay overhears.
+
+Whole runs. The scenario's own seed is 13 for the hills and 3 for `millbrook`.
+
+| Variant | False gone, hills 13 and 1 | Message p99 (s) | Position p95 (s) | Liveness airtime | `millbrook` p99, p95 (s) |
+|---|---|---|---|---|---|
+| None | 3,342, not run | 146 | 1,779 | | 32, 198 |
+| Any evidence under 7 minutes old ends the risk | 0, 0 | 108, 167 | 1,648, 799 | 2.6% | 25, 203 |
+| The same from 8 minutes | 0, not run | 128 | 1,743 | 2.3% | |
+| **The gain grows with the minutes renewed** | 0, 0 | 96, 134 | 1,529, 801 | 2.6% | 29, 198 |
+
+**Wrong guess.** That any set under the limit would do. In a unit test the first variant chose the oldest one, which is the shortest, and sent it again
+every minute. Whole runs did not tell the two apart. The message delays differ by less than those of two seeds do.
+
+**Cost.** None that these runs show on flat ground. `implosion` seed 1 went from 16 false reports to 0, in one run.
+
+**Still open.** The map and the messages are [slow on hills](../README.md#known-issues), because turns are paired and zones estimated by distance.
+
+**Tests.** `test_relay_renews_the_readers_that_hear_no_other_relay`, and tests/field_faults/test_hills.py, which had 19 false reports.
+`test_sets_renew_a_weak_reader_while_another_partition_ages` required that overheard rows end the need for a heartbeat, which is this bug. Its rows are now the relay's own.
