@@ -3,15 +3,10 @@
 import random
 
 from cellmesh.protocol.interface import WriteState
-from cellmesh.protocol.values import RING_SIZE
+from cellmesh.protocol.sync.repair import Repair
 from tests.support.inbox import read_texts
 
 CONVERGENCE_S = 120
-
-
-def apply_actions(mesh, names, *actions):
-    for action in actions:
-        mesh.apply_action(action, names)
 
 
 def test_urgent_message_waits_only_for_the_backlog_of_its_own_sender(start_mesh):
@@ -31,16 +26,18 @@ def test_urgent_message_waits_only_for_the_backlog_of_its_own_sender(start_mesh)
     assert len(read_texts(mesh, "desk")) < 300
 
 
-def test_reader_behind_the_ring_gets_its_gap_notice_before_the_whole_ring(start_mesh):
-    mesh = start_mesh(duration_s=4000)
-    mesh.apply_action("crash", ["ben"])
-    for index in range(2 * RING_SIZE):
-        mesh.send_message("ana", "#all", f"Spot fire {index} km east of the ridge, need one engine")
-        mesh.advance(6)
-    mesh.advance(120)
-    mesh.apply_action("start", ["ben"])
-    mesh.wait_until(lambda: mesh.read_inbox("ben"), CONVERGENCE_S)
-    assert len(mesh.read_inbox("ben")) < RING_SIZE // 2
+def test_radio_hands_over_a_message_that_it_acknowledged_in_a_partition(start_mesh, monkeypatch):
+    """A sweep would find it by chance."""
+    monkeypatch.setattr(Repair, "add_sweep", lambda *arguments, **options: None)
+    mesh = start_mesh(duration_s=2400)
+    mesh.apply_action("partition", ["ana", "cho"])
+    message_id = mesh.send_message("ana", "ben", "hidden")
+    mesh.wait_until(lambda: mesh.get_message_state(message_id) is WriteState.ACKNOWLEDGED, 600)
+    mesh.apply_action("crash", ["ana", "cho"])
+    mesh.apply_action("heal")
+    mesh.advance(600)
+    mesh.apply_action("start", ["cho"])
+    mesh.wait_until(lambda: read_texts(mesh, "ben") == ["hidden"], CONVERGENCE_S)
 
 
 def test_sender_offers_its_undelivered_message_when_the_recipient_returns(start_mesh):

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+from functools import partial
 
 import pytest
 
@@ -25,6 +26,11 @@ def evict_messages(mesh):
         mesh.advance(5)
     mesh.wait_until(lambda: read_texts(mesh, "cho")[-len(texts) :] == texts, 300)
     return texts
+
+
+def has_message(message_id, frame, grid):
+    contents = (item.content for item in frame.items if isinstance(item, Update))
+    return any(isinstance(each, Message) and each.id == message_id for each in contents)
 
 
 def restart_nodes(mesh, names, disk_action=None):
@@ -120,12 +126,8 @@ def test_wiped_node_retains_a_message_that_arrives_after_the_ring(
     for name in stopped_names:
         mesh.apply_action("crash", [name])
 
-    def has_last_message(frame, _):
-        contents = (item.content for item in frame.items if isinstance(item, Update))
-        return any(isinstance(each, Message) and each.id == message_id for each in contents)
-
     with monkeypatch.context() as patch:
-        drop_frames(patch, has_last_message, mesh.get_index(holder))
+        drop_frames(patch, partial(has_message, message_id), mesh.get_index(holder))
         restart_nodes(mesh, [holder], "wipe")
         mesh.advance(600)
     assert_repair_ends(mesh, monkeypatch)
@@ -159,3 +161,16 @@ def test_repair_ends_after_disks_are_lost_during_two_rings_of_messages(
     assert_repair_ends(mesh, monkeypatch)
     assert mesh.finish().violations == []
     assert any(text.endswith(" 140") for text in read_texts(mesh, "ben"))
+
+
+def test_radio_stops_offering_a_retained_message_whose_successor_it_missed(start_mesh, monkeypatch):
+    mesh = start_mesh(["ana", "ben", "cho", "dee"], duration_s=DURATION_S)
+    first_id = mesh.send_message("ana", "dee", "first")
+    mesh.advance(60)
+    second_id = mesh.send_message("ana", "dee", "second")
+    with monkeypatch.context() as patch:
+        drop_frames(patch, partial(has_message, second_id), mesh.get_index("ben"))
+        evict_messages(mesh)
+    store = mesh.get_node("ben")._state.store
+    assert store.get_record(first_id) is not None
+    assert_repair_ends(mesh, monkeypatch)

@@ -165,3 +165,15 @@ def test_isolated_relay_does_not_give_up_on_its_own_request(ana, ben, timeline):
         for missing in ben.state.list_missing_messages(ana.address, False):
             ben.state.note_lacked_elsewhere(missing, ben.now_us)  # As its own turn does.
     assert ben.take_inbox_entries() == []
+
+
+def test_backlog_of_another_sender_delays_a_reported_loss_by_three_timeouts(ana, ben, cho, ridge):
+    _, blocked = send_two_messages(ana, ben)
+    backlog = [cho.send_message("ana", "backlog") for _ in range(12)]
+    ana.wipe().merge_records(blocked)
+    ben.gap_timeout_us = 100 * SECOND_US
+    ben.restart().merge_records(blocked, ana.get_cell(ana, LOSS))
+    entries = []
+    for answer in backlog:
+        entries += ben.wait_with_relay(ridge, 50, [ana, cho]) + ben.deliver_records(answer)
+    assert entries == EXPECTED_GAP

@@ -378,6 +378,7 @@ class Inbox:
         fork, session_id = self._store.cells[FORK][message.owner], message.session_id
         is_noticed = (
             session_id in cursor.passed_numbers
+            or self._precedes_noticed_loss(cursor, message)
             or (
                 fork is not None
                 and fork.stamp >= message.stamp
@@ -392,6 +393,15 @@ class Inbox:
         if not (is_noticed and cursor.reset_sessions) and session_id not in cursor.reset_sessions:
             self._add_reset(message.owner, cursor, session_id)
             self._publish_record(Cell(message.owner, FORK, message.stamp, session_id))
+
+    def _precedes_noticed_loss(self, cursor: Cursor, message: Message) -> bool:
+        loss = self._store.cells[LOSS][message.owner]
+        return (
+            loss is not None
+            and message.stamp <= loss.stamp < cursor.tip_stamp
+            and cursor.tip is not None
+            and cursor.tip[0] in cursor.reset_sessions
+        )
 
     def _add_reset(self, sender: int, cursor: Cursor, session_id: int) -> None:
         if session_id not in cursor.reset_sessions:

@@ -197,9 +197,12 @@ class RecordStore:
 
     def may_retain(self, message: Message) -> bool:
         """Return whether no held message supersedes `message`, which is not in the ring."""
-        return message.body is not None and not any(
-            supersedes_message(each, message) for each in self.list_messages(message.owner)
-        )
+        return message.body is not None and self.find_successor(message) is None
+
+    def find_successor(self, message: Message) -> Message | None:
+        """Return a held message that supersedes `message`."""
+        held = self.list_messages(message.owner)
+        return next((each for each in held if supersedes_message(each, message)), None)
 
     def list_excess_messages(self, added: Message) -> list[Message]:
         """Return what leaves the ring once it has `added`, lowest first."""

@@ -21,10 +21,12 @@ class Custody:
         stored_ids = context.load_record(CUSTODY_KEY, (), list[MessageId])
         self._ids: dict[Key, Key] = {each[:2]: each for each in stored_ids}  # By session.
 
-    def add_message(self, message: Message) -> None:
-        """The record joins the sync of `message`."""
-        session = message.key[:2]
-        self._ids[session] = max(message.key, self._ids.pop(session, message.key))
+    def add_record(self, record: Record) -> None:
+        """Take what this node is about to acknowledge or echo. A repeater compares all records."""
+        if self._context.is_repeater or not isinstance(record, Message) or record.body is None:
+            return
+        session = record.key[:2]
+        self._ids[session] = max(record.key, self._ids.pop(session, record.key))
         if len(self._ids) > MAX_SESSION_COUNT:
             del self._ids[next(iter(self._ids))]
         self._store_ids()

@@ -75,9 +75,8 @@ class RecordReceiver:
             is_awaited = not origin.is_turn or self._is_author(origin.sender, record)
             if is_awaited and self._is_covered(record, origin.sender):
                 relay.acknowledgements.add_record(record, demand)
-                is_radio = not self._context.is_repeater
-                if is_new and is_radio and isinstance(record, Message) and record.body is not None:
-                    self._repair.custody.add_message(record)
+                if is_new or origin.sender == record.owner:
+                    self._repair.custody.add_record(record)
         if not (is_new or origin.is_turn):
             self._offers.note_repeated_record(record, now_us)
         if demand and not is_new:
@@ -165,6 +164,8 @@ class RecordReceiver:
             self.offer_record(held, demand, now_us)
         elif isinstance(record, Message) and held is None and store.is_below_ring(record):
             self._repair.offer_ring_proof(record, demand, now_us)
+            if not is_header and (successor := store.find_successor(record)):
+                self.offer_record(successor, demand, now_us)  # The neighbour may retain `record`.
 
     def _needs_repeater(self, record: Record, reception: Reception, now_us: int) -> bool:
         """A radio that relays may stop before a repeater has a shutdown notice, which is urgent."""

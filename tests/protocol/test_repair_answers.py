@@ -1,0 +1,45 @@
+"""What a node sends in answer to one request, filter or outdated record."""
+
+import pytest
+
+from cellmesh.protocol.core.gaps import MissingMessages
+from cellmesh.protocol.sync.offers import MAX_LACK_LAPS, Offers
+from cellmesh.protocol.sync.repair import Reception, Repair
+from cellmesh.protocol.values import RING_SIZE
+from cellmesh.protocol.wire.frames import Update
+
+
+def build_answering_turn(relay, request, requester):
+    """Return the items that `relay` adds to its next turn, besides its queue of answers."""
+    offers = Offers(relay.context, relay.grid)
+    repair = Repair(relay.context, relay.grid, relay.state, offers, lambda *offer: None)
+    repair.set_role(True, relay.now_us)
+    origin = requester.create_body(now_us=requester.now_us).origin
+    repair.receive_request(request, Reception(origin, 1, 1), relay.now_us)
+    repair.add_requests(body := relay.create_body(now_us=relay.now_us), 0, relay.now_us)
+    return body.items
+
+
+def test_proof_of_an_eviction_does_not_wait_for_the_ring(ana, ben, ridge):
+    messages = [ana.send_acknowledged_message("#all", "ok") for _ in range(RING_SIZE + 1)]
+    ridge.merge_records(*messages)
+    request = MissingMessages(ana.address, tuple(range(1, RING_SIZE)), None)
+    (item,) = build_answering_turn(ridge, request, ben)
+    assert isinstance(item, Update)
+    assert item.content == messages[-1]._replace(body=None)
+
+
+def test_wiped_relay_forwards_another_relays_request_for_its_own_message(ben, ridge):
+    request = MissingMessages(ridge.address, (1,), None)
+    assert build_answering_turn(ridge, request, ben) == [request]
+
+
+@pytest.mark.parametrize(("relay_count", "is_offered"), [(3, True), (MAX_LACK_LAPS + 1, False)])
+def test_old_message_is_offered_at_the_first_filter_of_a_few_relays(
+    ana, ben, relay_count, is_offered
+):
+    offers = Offers(ben.context, ben.grid)
+    offers.relay_count = relay_count
+    offers.note_lack(new := ana.send_message("cho", "new"), 0)
+    offers.note_lack(old := new._replace(number=2), 0, is_old=True)
+    assert offers.list_records() == [old] * is_offered
