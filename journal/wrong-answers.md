@@ -120,7 +120,7 @@ A notice still counts if a frame of the holder has reached a relay, and that rel
 
 ## Not fixed
 
-These need a lost disk, and a clock that is far off or has stepped. With today's records each has a mirror with the same inputs, but more data would decide them.
+[Write times](bug-earlier-write-wins-after-lost-disk.md) have since decided these for text cells. These need a lost disk, and a clock that is far off or has stepped. With today's records each has a mirror with the same inputs, but more data would decide them.
 
 | Seeds | Case | Mirror | What would decide it |
 |---|---|---|---|

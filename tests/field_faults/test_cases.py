@@ -66,8 +66,11 @@ def describe_inbox(mesh):
 def test_later_status_wins_across_the_owners_lost_disk(start_case, name):
     mesh = start_case(name)
     assert poll_statuses(mesh, (1, 2)) == [["all clear", "need evacuation"]] * 2
-    for node in range(3):
+    for node in (1, 2):
         assert mesh.read_cell(node, "owner", CellKind.STATUS).value == "need evacuation"
+    view = mesh.get_owner("owner", "owner")
+    cells = view.last_known if name == "restore_with_connected_holder" else view.cells  # Adopted.
+    assert cells[CellKind.STATUS].copy.value == "need evacuation"
     result = mesh.finish()
     assert (result.violations, result.summary["unordered_after_disk_loss_count"]) == ([], 0)
 

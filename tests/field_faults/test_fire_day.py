@@ -127,7 +127,7 @@ def test_lost_disk_does_not_clear_an_emergency(start_mesh):
     mesh.wait_until(lambda: read_emergency(mesh, "ben", "ana") == "", 60)
     restart_node(mesh, "ana", "wipe")
     mesh.write_cell("ana", StatusWrite("resting"))
-    mesh.wait_until(lambda: read_emergency(mesh, "ana", "ana") == "", 120)
+    mesh.wait_until(lambda: read_emergency(mesh, "ana", "ana", "last_known") == "", 120)
     assert read_emergency(mesh, "ben", "ana") == ""
     mesh.write_cell("ana", EmergencyWrite(None))
     mesh.wait_until(lambda: read_emergency(mesh, "ben", "ana") is None, 60)

@@ -100,7 +100,8 @@ def test_wiped_owner_gets_its_places_back_and_keeps_a_new_one(start_mesh):
     mesh.advance(60)
     apply_actions(mesh, "ana", "crash", "wipe", "start")
     mesh.write_cell("ana", PlaceWrite(1, HAZARD))
-    mesh.wait_until(lambda: read_places(mesh, "ana", "ana") == [DROP_POINT, HAZARD], 120)
+    mesh.wait_until(lambda: read_places(mesh, "ana", "ana", "last_known") == [DROP_POINT], 120)
+    assert read_places(mesh, "ana", "ana") == [HAZARD]
     apply_actions(mesh, "ben", "crash", "start")
     mesh.wait_until(lambda: read_places(mesh, "ben", "ana") == [DROP_POINT, HAZARD], 240)
     assert mesh.read_cell("ben", "ana", CellKind.STATUS).value == "on scene"

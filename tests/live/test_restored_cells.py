@@ -110,6 +110,32 @@ def test_mirror_of_a_deleted_database_replaces_no_write(tmp_path):
         assert read_cells(mesh) == expected
 
 
+def test_backup_of_a_deleted_database_gets_the_writes_of_its_replacement(tmp_path):
+    with LiveMesh(tmp_path) as mesh:
+        write_cells(mesh, "all clear", 39.37)
+        backup_path = copy_running_database(mesh, tmp_path / "backup")
+        mesh.run_drill("partition", "ana")
+        replace_database(mesh)
+        expected = write_cells(mesh, "need help", 39.38)
+        for _ in range(2):
+            replace_database(mesh, backup_path)
+            assert read_cells(mesh) == expected
+
+
+def test_restored_node_knows_that_the_call_of_its_backup_has_ended(tmp_path):
+    with LiveMesh(tmp_path) as mesh:
+        mesh.run_drill("partition", "ana")
+        with mesh.connect("ana") as ana:
+            ana.set_emergency("trapped")
+            backup_path = copy_running_database(mesh, tmp_path / "backup")
+            ana.set_emergency("hurt")
+            ana.clear_emergency()
+        replace_database(mesh, backup_path)
+        with mesh.connect("ana") as ana:
+            calls = [(call.text, call.active) for call in ana.get_node("ana").calls]
+        assert calls == [("trapped", False), ("hurt", False)]
+
+
 def test_damaged_mirror_gives_no_record(tmp_path):
     CellMirror(tmp_path / "0", "id", {}).write_records(RECORDS | {"cells/1/3": b"other"})
     mirror, path = CellMirror(tmp_path / "0", "id", {}), tmp_path / "0.cell-mirror"

@@ -6,7 +6,8 @@ import pytest
 
 from cellmesh.protocol.calls import unpack_call
 from cellmesh.protocol.core.call_log import MAX_ENDED_CALL_COUNT
-from cellmesh.protocol.core.records import CALL_LOG, EMERGENCY, Cell
+from cellmesh.protocol.core.records import CALL_LOG, EMERGENCY, MEMBER, STATUS, Cell
+from cellmesh.protocol.effects import CellAcknowledged
 from cellmesh.protocol.values import WriteRefusedError
 
 
@@ -127,6 +128,26 @@ def test_call_of_record_format_7_is_cleared_by_either_format(ana, ben, cho):
     write_emergency(ana, None, get_shown_call(ben, ana).call_id)
     ben.receive_all(ana)
     assert list_calls(ben, ana) == list_calls(cho, ana) == [("trapped", False)]
+
+
+def test_cells_of_a_walk_in_are_acknowledged_only_with_its_identity(dee):
+    write_emergency(dee, "trapped")
+    dee.write_status("at the gate")
+    for kind in (EMERGENCY, STATUS):
+        dee.state.note_held_elsewhere(dee.get_cell(dee, kind))
+    assert dee.take_events(CellAcknowledged) == []
+    assert dee.state.has_pending_call
+    dee.state.note_held_elsewhere(dee.get_cell(dee, MEMBER))
+    assert {each.copy.kind for each in dee.take_events(CellAcknowledged)} == {EMERGENCY, STATUS}
+    assert not dee.state.has_pending_call
+
+
+def test_owner_keeps_its_clear_over_a_higher_version_of_that_call(ana):
+    write_emergency(ana, "trapped")
+    call = ana.get_cell(ana, EMERGENCY)
+    write_emergency(ana, None)
+    ana.restart().merge_records(call._replace(stamp=call.stamp + 3_600_000))
+    assert list_calls(ana, ana) == [("trapped", False)]
 
 
 @pytest.mark.parametrize("seed", range(60))

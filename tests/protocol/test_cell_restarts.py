@@ -86,8 +86,8 @@ def test_wall_clock_step_does_not_revive_the_position_of_a_restored_disk(start_m
     mesh.apply_action("clock_step", ["ana"], -3600)
     restart_node(mesh, "ana", "restore")
     mesh.advance(240)
-    for reader in ("ana", "ben"):
-        assert mesh.read_cell(reader, "ana", CellKind.POSITION).value == expected
+    assert mesh.get_owner("ana", "ana").last_known[CellKind.POSITION].copy.value == expected
+    assert mesh.read_cell("ben", "ana", CellKind.POSITION).value == expected
     assert mesh.finish().violations == []
 
 

@@ -245,8 +245,11 @@ class History:
         self.exchange_all()
         for name, node in self.nodes.items():
             view = node.view_owner(self.owner)
-            assert (view.state, view.last_known) == (OwnerState.ALIVE, {}), name
-            indexes = {kind: self.writes[cell.copy.value][0] for kind, cell in view.cells.items()}
+            # An owner lists what it has adopted as last known.
+            adopted = view.last_known if node is self.owner and name in self.lost_disk_names else {}
+            assert (view.state, view.last_known) == (OwnerState.ALIVE, adopted), name
+            cells = {**adopted, **view.cells}
+            indexes = {kind: self.writes[cell.copy.value][0] for kind, cell in cells.items()}
             assert {kind: indexes.get(kind) for kind in KINDS} == expected_indexes, name
             assert set(node.list_records()) == set(self.owner.list_records()), name
         for message in self.owner.state.store.rings[self.owner.address].values():

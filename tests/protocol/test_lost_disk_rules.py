@@ -10,7 +10,6 @@ from tests.support.protocol_stack import ProtocolStack
 
 HOUR_S = 3600
 GAP_TIMEOUT_S = 480
-OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/wrong-answers.md")
 
 
 def write_version(owner, kind, index):
@@ -123,10 +122,9 @@ def test_wiped_owner_shows_no_earlier_status_before_the_later_one_returns(ana):
     view = ana.view_owner(ana)
     assert (STATUS in view.cells, view.last_known[STATUS].copy.value) == (False, earlier.value)
     ana.merge_records(later)
-    ana.timeline.advance(65)
-    assert STATUS not in ana.view_owner(ana).cells
-    ana.timeline.advance(10)
-    assert ana.view_owner(ana).cells[STATUS].copy.value == later.value
+    ana.timeline.advance(HOUR_S)
+    view = ana.restart().view_owner(ana)
+    assert (STATUS in view.cells, view.last_known[STATUS].copy.value) == (False, later.value)
 
 
 def test_write_after_an_adoption_is_readable_at_once(ana):
@@ -137,21 +135,21 @@ def test_write_after_an_adoption_is_readable_at_once(ana):
 
 
 @pytest.mark.parametrize("has_later_write", [False, True])
-def test_wiped_owner_shows_the_last_status_that_it_hears(ana, has_later_write):
+def test_wiped_owner_lists_the_last_status_that_it_hears_as_last_known(ana, has_later_write):
     """Both runs have the same empty disk and input, until the later write's holder returns."""
     earlier = write_version(ana, STATUS, 0)
     later = write_version(ana, STATUS, 1) if has_later_write else earlier
     ana.wipe().merge_records(earlier)
     ana.timeline.advance(120)
-    view = ana.view_owner(ana).cells[STATUS]
+    view = ana.view_owner(ana).last_known[STATUS]
     assert (view.copy.value, view.value_age_us) == (earlier.value, None)
     ana.timeline.advance(HOUR_S)
     ana.merge_records(later)
     ana.timeline.advance(120)
-    assert ana.view_owner(ana).cells[STATUS].copy.value == later.value
+    assert ana.view_owner(ana).last_known[STATUS].copy.value == later.value
 
 
-@pytest.mark.parametrize("is_clock_stepped", [False, pytest.param(True, marks=OPEN_BUG)])
+@pytest.mark.parametrize("is_clock_stepped", [False, True])
 def test_later_status_wins_if_a_disk_with_a_wrong_wall_clock_had_no_contact(
     ana, ben, is_clock_stepped
 ):
@@ -316,7 +314,6 @@ def test_restored_status_is_ordered_against_a_write_one_second_from_it(ana, ben,
     assert ben.get_cell(ana, STATUS).value == ("other" if is_successor else "on the disk")
 
 
-@OPEN_BUG
 def test_restored_status_yields_to_its_successor_after_the_wall_clock_went_back(ana, ben):
     ana.wall_clock_error_s = 24 * HOUR_S
     ana.boot({}, is_clock_set=False)

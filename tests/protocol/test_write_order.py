@@ -16,13 +16,19 @@ def restart_nodes(mesh, nodes, *disk_actions):
 
 
 def read_values(mesh, kind, nodes=("ana", *READERS)):
-    copies = [mesh.read_cell(node, "ana", kind) for node in nodes]
+    """The owner's is last known if it has adopted the value."""
+    adopted = mesh.get_owner("ana", "ana").last_known.get(kind)
+    copies = [
+        adopted.copy if adopted and node == "ana" else mesh.read_cell(node, "ana", kind)
+        for node in nodes
+    ]
     return {copy and copy.value for copy in copies}
 
 
 def publish_write(mesh, write):
     copy = mesh.write_cell("ana", write)
     mesh.wait_until(lambda: read_values(mesh, copy.kind) == {copy.value}, 180)
+    assert mesh.read_cell("ana", "ana", copy.kind).value == copy.value
     return copy
 
 
@@ -220,6 +226,7 @@ def test_wiped_owner_adopts_the_last_status_that_left_it(start_mesh):
     restart_nodes(mesh, ["ana"], "wipe")
     mesh.advance(400)
     assert read_values(mesh, old_copy.kind) == {old_copy.value}
+    assert mesh.read_cell("ana", "ana", old_copy.kind) is None
     assert mesh.finish().violations == []
 
 

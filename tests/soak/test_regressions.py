@@ -518,9 +518,13 @@ def test_radio_returns_telemetry_that_its_wiped_owner_and_the_relay_lack(start_m
     restart_node(mesh, "ana", "wipe")
     mesh.apply_action("heal", ["ana"])
     mesh.advance(400)
-    assert mesh.read_cell("ana", "ana", CellKind.TELEMETRY).value != later.value
+
+    def get_adopted_copy():
+        return mesh.get_owner("ana", "ana").last_known[CellKind.TELEMETRY].copy
+
+    assert get_adopted_copy().value != later.value
     mesh.apply_action("heal")
-    mesh.wait_until(lambda: mesh.read_cell("ana", "ana", CellKind.TELEMETRY) == later, 120)
+    mesh.wait_until(lambda: get_adopted_copy() == later, 120)
 
 
 def test_text_from_the_next_boot_does_not_complete_a_shutdown_notice(start_mesh, monkeypatch):

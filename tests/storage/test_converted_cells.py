@@ -197,7 +197,7 @@ def test_restored_database_takes_a_later_cell_from_the_mirror_of_an_earlier_rele
 ):
     write_store(tmp_path / "0", {"format": 5, "write/3": create_write(3, TEXT_STAMP, "all fine")})
     with monkeypatch.context() as patch:
-        patch.setattr("cellmesh.live.cell_mirror._CELL_KEYS", {STATUS: "write/3"})
+        patch.setattr("cellmesh.live.cell_mirror._MIRRORED_KEYS", {"write/3"})
         write = msgspec.msgpack.encode(create_write(STATUS, TEXT_STAMP + 1, "need help"))
         CellMirror(tmp_path / "0", "", {}).write_records({"write/3": write})
     records = open_store(NodeStore(tmp_path / "0", provisioning=NODES["ana"]))

@@ -1,6 +1,7 @@
 """A copy of the records of a node's own cells, kept outside its database.
 
 A restored database gets the later writes from it, so the node neither shows nor sends an old value.
+The copy names the databases that its own has replaced, so a backup of one of those gets them too.
 """
 
 import contextlib
@@ -13,6 +14,7 @@ import msgspec
 
 from cellmesh.errors import InputError
 from cellmesh.live.views import CELL_NAMES
+from cellmesh.protocol.core.call_log import OWN_CALLS_KEY, OwnCalls, join_own_calls
 from cellmesh.protocol.core.owner import OWN_KEY_PREFIX, OwnCell
 from cellmesh.storage.conversion.cells import convert_own_cells
 from cellmesh.storage.conversion.old_records import OldRecords
@@ -24,6 +26,8 @@ FORMAT_VERSION = 1
 _FIRST_RECORD_FORMAT = 4  # Its release was the first to write the file.
 _CELL_KEYS = {kind: f"{OWN_KEY_PREFIX}{kind}" for kind in CELL_NAMES}
 _MANUAL_CELLS_KEY = "client-api/manual-cells"
+_REPLACED_IDS_KEY = "client-api/replaced-database-ids"
+_MIRRORED_KEYS = {*_CELL_KEYS.values(), OWN_CALLS_KEY}
 
 _logger = logging.getLogger(__name__)
 
@@ -55,6 +59,11 @@ def _read_cell(records: Mapping[str, bytes], kind: int) -> OwnCell | None:
         return None
 
 
+def _read_calls(records: Mapping[str, bytes]) -> OwnCalls:
+    data = records.get(OWN_CALLS_KEY)
+    return OwnCalls() if data is None else msgspec.msgpack.decode(data, type=OwnCalls)
+
+
 class CellMirror:
     def __init__(
         self,
@@ -65,9 +74,9 @@ class CellMirror:
     ) -> None:
         self._path = _get_path(store_directory)
         self._database_id = database_id
-        self._records = {
-            key: value for key, value in stored_records.items() if key in _CELL_KEYS.values()
-        }
+        self._records = {key: data for key, data in stored_records.items() if key in _MIRRORED_KEYS}
+        self._is_database_new = not stored_records
+        self._replaced_ids: set[str] = set()
         self.manual_cells = set(manual_cells)
         self.recovered_cells: list[str] = []  # Of which the file has a later write.
 
@@ -77,10 +86,24 @@ class CellMirror:
 
     def recover_records(self) -> dict[str, bytes]:
         """Return the file's later writes, and update the attributes from the file."""
-        records, recovered_records = self._read_file(), {}
-        manual_record = records.pop(_MANUAL_CELLS_KEY, None)
+        file_id, records = self._read_file()
+        replaced_ids = msgspec.json.decode(records.get(_REPLACED_IDS_KEY, b"[]"), type=set[str])
+        is_replaced = self._database_id in replaced_ids
+        is_related = is_replaced or file_id == self._database_id
+        if is_related or self._is_database_new:
+            self._replaced_ids = (replaced_ids | {file_id}) - {self._database_id, ""}
+        if not is_related:
+            return {}
+        manual_record, recovered_records = records.get(_MANUAL_CELLS_KEY), {}
+        stored_calls = _read_calls(self._records)
+        if (calls := join_own_calls(stored_calls, _read_calls(records))) != stored_calls:
+            recovered_records[OWN_CALLS_KEY] = msgspec.msgpack.encode(calls)
         for kind, cell in CELL_NAMES.items():
             mirrored, stored = _read_cell(records, kind), _read_cell(self._records, kind)
+            if is_replaced and mirrored and stored and not mirrored.is_adopted:
+                # Its stamp may be from a clock that had started again.
+                is_outranked = mirrored.stamp <= stored.stamp and mirrored.value != stored.value
+                mirrored.stamp = stored.stamp + 1 if is_outranked else mirrored.stamp
             if mirrored is None or (stored is not None and mirrored.stamp < stored.stamp):
                 continue
             if stored is None or mirrored.stamp != stored.stamp:
@@ -92,35 +115,37 @@ class CellMirror:
                 self.manual_cells |= {cell} & set(msgspec.json.decode(manual_record))
         return recovered_records
 
-    def _read_file(self) -> dict[str, bytes]:
-        """Return no records if the file is of another database."""
+    def _read_file(self) -> tuple[str, dict[str, bytes]]:
+        """Return the id of the file's database and its records. Both are empty without a file."""
         try:
             contents = self._path.read_bytes()
             mirror = decode_versioned_json(self._path, contents, _MirrorFile, FORMAT_VERSION)
             if mirror.checksum != _compute_checksum(mirror.records):
                 raise msgspec.DecodeError(f"checksum={mirror.checksum} does not match its records")
         except FileNotFoundError:
-            return {}
+            return "", {}
         except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
             _logger.warning("Ignoring %s, which cannot be read: %s", self._path, error)
-            return {}
+            return "", {}
         except InputError as error:
             raise StoreError(str(error)) from error
-        if mirror.database_id != self._database_id:
-            return {}
         converted = convert_own_cells(OldRecords(mirror.records), _FIRST_RECORD_FORMAT)
-        return mirror.records | {key: msgspec.msgpack.encode(own) for key, own in converted.items()}
+        encoded = {key: msgspec.msgpack.encode(own) for key, own in converted.items()}
+        return mirror.database_id, mirror.records | encoded
 
     def write_records(
         self, records: Mapping[str, bytes | None], manual_cells: Set[str] = frozenset()
     ) -> None:
         """Call after the database has committed `records`, and before a client can read them."""
-        changes = {key: data for key, data in records.items() if key in _CELL_KEYS.values()}
+        changes = {key: data for key, data in records.items() if key in _MIRRORED_KEYS}
         if not changes and manual_cells == self.manual_cells:
             return
         self.manual_cells = set(manual_cells)
         self._records = {key: data for key, data in {**self._records, **changes}.items() if data}
-        mirrored = self._records | {_MANUAL_CELLS_KEY: msgspec.json.encode(sorted(manual_cells))}
+        mirrored = self._records | {
+            _MANUAL_CELLS_KEY: msgspec.json.encode(sorted(manual_cells)),
+            _REPLACED_IDS_KEY: msgspec.json.encode(sorted(self._replaced_ids)),
+        }
         mirror = _MirrorFile(self._database_id, mirrored, _compute_checksum(mirrored))
         try:
             write_private_file(self._path, msgspec.json.encode(mirror))

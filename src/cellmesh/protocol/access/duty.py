@@ -20,6 +20,7 @@ BALANCE_KEY = "airtime"
 class Priority(Enum):
     """The airtime, in turns, that a limited relay's frame leaves. A renewal may use all of it."""
 
+    CALL = 0
     MAIL = 0.5
     ROUTINE = 2.4
     SPARE = 2.5

@@ -84,6 +84,14 @@ def join_logs(first: LogValue, second: LogValue) -> LogValue:
     return _pack_log(max(first[0], second[0]), _unpack_entries(first[1] + second[1]))
 
 
+def join_own_calls(stored: OwnCalls, other: OwnCalls) -> OwnCalls:
+    """Return `stored` with the calls of another disk of its owner."""
+    numbers = dict(sorted([*stored.ended_numbers.items(), *other.ended_numbers.items()]))
+    if (log := join_logs(stored.log, other.log)) == stored.log:
+        return msgspec.structs.replace(stored, ended_numbers=numbers)
+    return OwnCalls(max(stored.log_stamp, other.log_stamp) + 1, log, True, numbers)
+
+
 class CallLogs:
     def __init__(self, context: NodeContext, store: RecordStore) -> None:
         self._context = context

@@ -29,7 +29,7 @@ from cellmesh.protocol.core.gaps import GapPolicy, MissingMessages
 from cellmesh.protocol.core.grid import get_cell_size_m, is_within_tolerance, quantize_position
 from cellmesh.protocol.core.inbox import Inbox
 from cellmesh.protocol.core.outbox import Outbox
-from cellmesh.protocol.core.overwrites import list_overwrite_receipts
+from cellmesh.protocol.core.overwrites import list_cell_receipts
 from cellmesh.protocol.core.owner import Owner
 from cellmesh.protocol.core.presence import Presence, view_cell
 from cellmesh.protocol.core.records import (
@@ -52,6 +52,7 @@ from cellmesh.protocol.core.records import (
     Record,
     create_copy,
     is_newer_cell,
+    is_urgent,
 )
 from cellmesh.protocol.core.roster import Roster
 from cellmesh.protocol.core.rows import TICK_US, Form, Row
@@ -129,11 +130,16 @@ class NodeState:
         return self._owner.has_lost_disk
 
     @property
+    def has_pending_call(self) -> bool:
+        """Whether an own call for help is not acknowledged. A walk-in's waits for its identity."""
+        records = (self.unacknowledged, self._copied_messages, self._owner.copied_cells)
+        return any(is_urgent(record) for each in records for record in each.values())
+
+    @property
     def next_review_us(self) -> int:
         return min(
             self.presence.next_review_us,
             self._gaps.next_review_us,
-            *self._owner.withheld_until_us.values(),
         )
 
     def is_live(self, address: int) -> bool:
@@ -235,9 +241,8 @@ class NodeState:
             kind: view_cell(context, self.store, context.address, kind, now_us)
             for kind in self.store.list_client_kinds(context.address)
         }
-        withheld = self._owner.withheld_until_us
-        cells = {kind: view for kind, view in views.items() if view and kind not in withheld}
-        last_known = {kind: view for kind, view in views.items() if view and kind in withheld}
+        cells = {k: view for k, view in views.items() if view and self._owner.is_readable(k)}
+        last_known = {kind: view for kind, view in views.items() if view and kind not in cells}
         name = self.directory.get_roster_name(context.address)
         return OwnerView(
             member,
@@ -252,7 +257,6 @@ class NodeState:
     def review_timeouts(self, now_us: int) -> None:
         """Call this at `next_review_us`."""
         self.presence.review_owners(now_us)
-        self._owner.release_cells(now_us)
         # A radio's first fix, which is due within a tick, cancels the notice at no cost.
         if (
             now_us > TICK_US
@@ -374,7 +378,7 @@ class NodeState:
         A reader's first message of a boot may overtake those of a lost disk without a sign of it.
         """
         if isinstance(record, Cell):
-            return list_overwrite_receipts(self.store, record.owner, record.kind)
+            return list_cell_receipts(self.store, record)
         if isinstance(record, Receipt) or record.session_id in dict(record.links):
             return ()
         notice = self.store.cells[FORK][record.owner] or self.store.cells[LOSS][record.owner]

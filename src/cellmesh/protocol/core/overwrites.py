@@ -8,8 +8,9 @@ recipient is its owner, so it covers no message.
 
 from typing import NamedTuple
 
-from cellmesh.protocol.core.records import SESSION_ID_BITS, Receipt
+from cellmesh.protocol.core.records import SESSION_ID_BITS, Cell, Receipt
 from cellmesh.protocol.core.store import RecordStore
+from cellmesh.protocol.core.write_times import list_time_receipts
 
 
 class ProvisionalWrite(NamedTuple):
@@ -29,5 +30,6 @@ def is_overwritten(store: RecordStore, owner: int, kind: int, write: Provisional
     return isinstance(held, Receipt) and held.last_number >= receipt.last_number
 
 
-def list_overwrite_receipts(store: RecordStore, owner: int, kind: int) -> tuple[Receipt, ...]:
-    return tuple(sorted(store.list_receipts(owner, kind + 1)))
+def list_cell_receipts(store: RecordStore, cell: Cell) -> tuple[Receipt, ...]:
+    """Return the receipts that travel with `cell`."""
+    return *sorted(store.list_receipts(cell.owner, cell.kind + 1)), *list_time_receipts(store, cell)

@@ -2,7 +2,11 @@
 
 The node cannot tell an old disk from a current one. So a value of this boot outranks any other
 of its own that it hears, and a value from its disk yields to a higher stamp. If nothing dates that
-value, it outranks each version from before this boot, unless it is known to be overwritten.
+value, it outranks each version from before this boot, unless it is known to be overwritten. A text
+cell also outranks a version with an earlier write time: see `write_times.py`.
+
+Invariant: a value that the node has adopted from another node, or knows to be overwritten, is not
+readable here until a client writes that cell. A later write may be at a holder that is away.
 """
 
 from collections.abc import Callable
@@ -10,7 +14,9 @@ from typing import Any
 
 import msgspec
 
+from cellmesh.protocol.calls import unpack_call
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US, NodeContext
+from cellmesh.protocol.core.call_log import is_ended_by
 from cellmesh.protocol.core.clock import MILLISECOND_US, WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.overwrites import (
     ProvisionalWrite,
@@ -19,8 +25,10 @@ from cellmesh.protocol.core.overwrites import (
 )
 from cellmesh.protocol.core.records import (
     CLIENT_KINDS,
+    EMERGENCY,
     END,
     LOSS,
+    MEMBER,
     POSITION,
     ROW_KINDS,
     SECOND_MS,
@@ -34,14 +42,18 @@ from cellmesh.protocol.core.records import (
 )
 from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row, build_row
 from cellmesh.protocol.core.store import RecordStore
+from cellmesh.protocol.core.write_times import (
+    WRITE_TIME_TOLERANCE_MS,
+    create_time_receipt,
+    get_write_time_ms,
+)
 from cellmesh.protocol.effects import CellAcknowledged, CellStored
 
 OWN_KEY_PREFIX = "own/"
 UNSET_WALL_US = 0
 # A boot's time on the mesh clock can be this far before an earlier write, if all nodes were off.
 MAX_CLOCK_PAUSE_US = 120 * SECOND_US
-# An adopted version is `last_known` for this time, in which another holder may return a later one.
-ADOPTION_DELAY_US = 75 * SECOND_US
+CLIENT_TEXT_KINDS = CLIENT_KINDS - set(ROW_KINDS)
 RECEIPT_TIMEOUT_US = 60 * SECOND_US  # Half of the time in which copies must converge.
 # With older cells, a full row may not fit into a report.
 MAX_ROW_AGES_US = {POSITION: 3_600 * SECOND_US, TELEMETRY: 780 * SECOND_US}
@@ -57,6 +69,12 @@ class OwnCell(msgspec.Struct, array_like=True):
     uptime_us: int = 0  # At the write.
     provisional_write: ProvisionalWrite | None = None  # If its successor must publish a receipt.
     max_stamp: int = 0  # If a later boot has dated it: it may follow the versions below this stamp.
+    write_time_ms: int = 0  # Of a text cell, if a wall clock dates it or a predecessor.
+    is_adopted: bool = False  # It is from another node, and no client has written it on this disk.
+
+
+def _get_unit_ms(kind: int) -> int:
+    return TICK_MS if kind in ROW_KINDS else SECOND_MS
 
 
 class Owner:
@@ -76,7 +94,7 @@ class Owner:
         self._boot_writes_us: dict[int, int] = {}  # By kind: the values that this boot wrote.
         self._undated_kinds: set[int] = set()  # The earlier boots' values that nothing dates.
         self._contested_us: dict[int, int] = {}  # By kind: when a higher version was first heard.
-        self.withheld_until_us: dict[int, int] = {}  # By kind: the recently adopted versions.
+        self.copied_cells: dict[int, Cell] = {}  # By kind: held elsewhere, and not yet reported so.
         self._has_contact = False
         self.is_ended = self.has_lost_disk = False
         for kind, own in context.load_records(OWN_KEY_PREFIX, OwnCell):
@@ -90,10 +108,13 @@ class Owner:
     def is_pending(self, kind: int) -> bool:
         return kind in self._own and self._own[kind].is_pending
 
+    def is_readable(self, kind: int) -> bool:
+        return not (self._own[kind].is_adopted or self._is_overwritten(kind))
+
     def list_pending_cells(self) -> list[Cell]:
         """Return what no other node is known to hold, except row cells and earlier boots' ends."""
         kinds = [kind for kind in self._own if self.is_pending(kind) and kind not in ROW_KINDS]
-        cells = filter(None, map(self.get_cell, kinds))
+        cells = filter(None, (self.get_cell(k) for k in kinds if k not in self.copied_cells))
         return [each for each in cells if each.kind != END or self.is_ended or each.value is None]
 
     def can_keep_version(self, kind: int, now_us: int) -> bool:
@@ -115,13 +136,16 @@ class Owner:
 
     def write_cell(self, kind: int, value: Any, now_us: int, min_stamp: int = 0) -> Cell:
         old, clock = self._own.get(kind), self._clock
-        stamp = clock.compute_stamp(now_us, TICK_MS if kind in ROW_KINDS else SECOND_MS)
+        stamp = clock.compute_stamp(now_us, _get_unit_ms(kind))
         stamp = max(stamp, min_stamp, old.stamp + 1 if old else 0)
         wall_us = UNSET_WALL_US if clock.boot_wall_us is None else clock.boot_wall_us + now_us
         self._boot_writes_us[kind] = now_us
         self._undated_kinds.discard(kind)
-        self.withheld_until_us.pop(kind, None)
         own = OwnCell(stamp, value, stamp, True, None if self._has_contact else wall_us, now_us)
+        if kind in CLIENT_TEXT_KINDS:
+            inherited_ms = old.write_time_ms + 1 if old and old.write_time_ms else 0
+            if wall_us != UNSET_WALL_US or inherited_ms > stamp:
+                own.write_time_ms = max(wall_us // MILLISECOND_US, inherited_ms)
         session_id, write_count = self._context.session_id, 1
         if old and (write := old.provisional_write):
             self._publish_receipt(create_overwrite_receipt(self._address, kind, write, stamp))
@@ -153,21 +177,21 @@ class Owner:
                 self._restamp_cell(kind, cell.stamp + 1)
         else:
             self._undated_kinds.discard(kind)
-            adopted = OwnCell(cell.stamp, cell.value, cell.stamp, False, None)
+            adopted = OwnCell(cell.stamp, cell.value, cell.stamp, False, None, is_adopted=True)
+            if kind in CLIENT_TEXT_KINDS:
+                adopted.write_time_ms = get_write_time_ms(self._store, cell)
             self._set_cell(kind, adopted, DISTANT_PAST_US, True)
             if kind in CLIENT_KINDS:
-                if own is None or kind in self.withheld_until_us:  # Else an older one is shown.
-                    self.withheld_until_us[kind] = now_us + ADOPTION_DELAY_US
                 self._context.emit_event(CellAcknowledged(create_copy(self._context.network, cell)))
 
-    def release_cells(self, now_us: int) -> None:
-        for kind, until_us in list(self.withheld_until_us.items()):
-            if now_us >= until_us:
-                del self.withheld_until_us[kind]
-                self._context.effects.changed_owners.append(self._address)
-
     def acknowledge_cell(self, cell: Cell) -> None:
+        """No node can show a walk-in's cells without its identity, so they wait for that."""
         if self.is_pending(cell.kind) and cell == self.get_cell(cell.kind):
+            self.copied_cells[cell.kind] = cell
+        if self.is_pending(MEMBER) and MEMBER not in self.copied_cells:
+            return
+        while self.copied_cells:
+            cell = self.copied_cells.popitem()[1]
             self._own[cell.kind].is_pending = False
             self._context.defer_record(f"{OWN_KEY_PREFIX}{cell.kind}", self._own[cell.kind])
             if cell.kind in CLIENT_KINDS:
@@ -185,19 +209,15 @@ class Owner:
                 own.max_stamp = self._clock.compute_stamp(0, SECOND_MS)
                 self._context.store_record(f"{OWN_KEY_PREFIX}{kind}", own)
                 continue
-            if (time_us := self._find_write_time_us(kind)) is None:
-                continue
-            resolution_ms = TICK_MS if kind in ROW_KINDS else SECOND_MS
-            if time_us < 0:
-                # Below that boot's later writes, whose clock may lag this one by two margins.
-                boot_us, time_us = time_us - own.uptime_us, time_us - WALL_MARGIN_US
-                own.max_stamp = self._clock.compute_stamp(time_us, resolution_ms, boot_us)
-                time_us -= WALL_MARGIN_US
-                stamp = self._clock.compute_stamp(time_us, resolution_ms, time_us) - 1
-            else:
-                stamp = self._clock.compute_stamp(time_us, resolution_ms)
+            stamp = own.stamp
+            if kind in self._boot_writes_us:
+                stamp = self._clock.compute_stamp(self._boot_writes_us[kind], _get_unit_ms(kind))
+            elif kind != END and own.provisional_wall_us is not None:
+                stamp, own.max_stamp = self._compute_stamp_range(kind, own.provisional_wall_us)
             if stamp > own.stamp + margin_ms:
                 self._restamp_cell(kind, stamp)
+        for kind in self._own:
+            self._add_time_receipt(kind)
 
     def note_contact(self) -> None:
         """From now on the stamps are on a shared clock, and no later boot has to date them."""
@@ -226,13 +246,16 @@ class Owner:
 
     def _build_end_value(self, now_us: int) -> tuple[Any, ...]:
         """The notice must fit into a report, so it omits an old cell that another node holds."""
-        fields = []
+        fields, is_dated = [], True
         for kind in ROW_KINDS:
             min_stamp = (now_us + self._clock.offset_us - MAX_ROW_AGES_US[kind]) // MILLISECOND_US
             cell = self.get_cell(kind)
             is_needed = cell is not None and (cell.stamp >= min_stamp or self.is_pending(kind))
             fields.append(cell[2:] if cell and is_needed else None)
-        return *fields, self._compute_text_hash()
+            if cell and is_needed:
+                written_us = self._store.written_us[kind][self._address] + self._clock.offset_us
+                is_dated &= written_us // TICK_US >= cell.stamp // TICK_MS
+        return *fields, *(True,) * is_dated, self._compute_text_hash()
 
     def _compute_text_hash(self) -> int:
         return compute_text_hash(*self._store.list_text_cells(self._address))
@@ -246,11 +269,22 @@ class Owner:
             return self._clock.is_undated(max(own.stamp, own.max_stamp or own.stamp))
         return own.provisional_wall_us == UNSET_WALL_US
 
+    def _is_overwritten(self, kind: int) -> bool:
+        write = self._own[kind].provisional_write
+        return write is not None and is_overwritten(self._store, self._address, kind, write)
+
     def _may_follow(self, own: OwnCell, cell: Cell) -> bool:
         """Return whether an earlier boot's write may be later than `cell`, despite its stamp."""
-        write = own.provisional_write
-        if write and is_overwritten(self._store, self._address, cell.kind, write):
+        if self._is_overwritten(cell.kind):
             return False
+        if cell.kind == EMERGENCY:
+            call, heard = unpack_call(own.value), unpack_call(cell.value)
+            if call and heard and call.session_id == heard.session_id and call.number:
+                return call != heard and is_ended_by(heard, call)
+        if own.write_time_ms and not own.is_adopted:
+            heard_ms = get_write_time_ms(self._store, cell)
+            if own.write_time_ms > heard_ms + WRITE_TIME_TOLERANCE_MS:
+                return True
         return cell.kind in self._undated_kinds or cell.stamp < (own.max_stamp or own.stamp)
 
     def _awaits_receipt(self, kind: int, own: OwnCell, now_us: int) -> bool:
@@ -259,13 +293,29 @@ class Owner:
             return False
         return now_us < self._contested_us.setdefault(kind, now_us) + RECEIPT_TIMEOUT_US
 
-    def _find_write_time_us(self, kind: int) -> int | None:
-        """Return the monotonic time of the write, if its stamp may be from a lagging clock."""
-        wall_us, clock = self._own[kind].provisional_wall_us, self._clock
-        if kind in self._boot_writes_us or kind == END:
-            return self._boot_writes_us.get(kind)
-        if wall_us is None:
-            return None
+    def _compute_stamp_range(self, kind: int, wall_us: int) -> tuple[int, int]:
+        """Return the stamp of an earlier boot's provisional write, and its `max_stamp`.
+
+        A text cell gets its earliest possible stamp. A higher one must wait for the version that it
+        would displace, which may bring the receipt of this write.
+        """
+        own, clock, unit_ms = self._own[kind], self._clock, _get_unit_ms(kind)
+        times_us = self._list_write_times_us(wall_us)
+        max_stamp = stamp = clock.compute_stamp(0, unit_ms)
+        if (time_us := max(times_us, default=0)) < 0:
+            # Below that boot's later writes, whose clock may lag this one by two margins.
+            boot_us = time_us - own.uptime_us
+            max_stamp = clock.compute_stamp(time_us - WALL_MARGIN_US, unit_ms, boot_us)
+        if own.provisional_write and (time_us := min(times_us, default=0)) == 0:
+            return own.stamp, max_stamp
+        if time_us < 0:
+            time_us -= 2 * WALL_MARGIN_US
+            stamp = clock.compute_stamp(time_us, unit_ms, time_us) - 1
+        return stamp, max_stamp
+
+    def _list_write_times_us(self, wall_us: int) -> list[int]:
+        """Return the monotonic times, before this boot, that `wall_us` may stand for."""
+        clock = self._clock
         # Either wall clock may be wrong: the one at the write, or the one at this boot.
         # The mesh clock lags a wall clock by one margin, and that one may lag this one by another.
         stamped_us = wall_us - 2 * WALL_MARGIN_US - clock.offset_us
@@ -273,8 +323,15 @@ class Owner:
         if clock.boot_wall_us is not None and wall_us < clock.boot_wall_us:
             times_us.append(wall_us - clock.boot_wall_us)
             if max(times_us) - times_us[-1] < 2 * WALL_MARGIN_US:
-                return times_us[-1]  # They agree, and this one has no other node's error.
-        return max(times_us, default=0)
+                return times_us[-1:]  # They agree, and this one has no other node's error.
+        return times_us
+
+    def _add_time_receipt(self, kind: int) -> None:
+        own = self._own[kind]
+        if own.write_time_ms and self._clock.is_set:  # Until then the stamp is not sent.
+            cell = Cell(self._address, kind, own.stamp, own.value)
+            if receipt := create_time_receipt(cell, own.write_time_ms):
+                self._store.add_receipt(receipt)
 
     def _restamp_cell(self, kind: int, stamp: int) -> None:
         own = msgspec.structs.replace(self._own[kind], stamp=stamp, is_pending=True)
@@ -284,6 +341,8 @@ class Owner:
         context = self._context
         cell = Cell(self._address, kind, self._clock.note_stamp(own.stamp), own.value)
         self._own[kind] = own
+        self.copied_cells.pop(kind, None)
+        self._add_time_receipt(kind)
         self._store.set_cell(cell, written_us)
         copy = create_copy(context.network, cell) if kind in CLIENT_KINDS else None
         context.store_record(f"{OWN_KEY_PREFIX}{kind}", own, copy)

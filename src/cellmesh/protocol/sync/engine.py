@@ -401,7 +401,9 @@ class Gossip:
 
     def _get_priority(self, relay: Relay, kind: SlotKind, now_us: int) -> Priority:
         if kind is SlotKind.TURN:
-            return Priority.MAIL if relay.queue.has_waiting_message() else Priority.ROUTINE
+            if relay.queue.has_waiting_call():
+                return Priority.CALL
+            return Priority.MAIL if relay.queue.has_waiting_mail() else Priority.ROUTINE
         if kind is SlotKind.WINDOW and (
             self._window.has_due_records(True, now_us) or relay.queue.list_window_items(now_us)
         ):

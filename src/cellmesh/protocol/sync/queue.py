@@ -10,10 +10,21 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 from cellmesh.protocol.access.slots import SlotGrid
-from cellmesh.protocol.core.records import Key, Message, Receipt, Record, is_urgent
+from cellmesh.protocol.core.records import (
+    CALL_LOG,
+    MEMBER,
+    TEXT_KINDS,
+    Cell,
+    Key,
+    Message,
+    Receipt,
+    Record,
+    is_urgent,
+)
 from cellmesh.protocol.sync.bulletins import is_bulletin
 from cellmesh.protocol.sync.record_spread import RecordSpread
 
+MAIL_KINDS = (*TEXT_KINDS, MEMBER, CALL_LOG)  # Rare cells, which no later write soon replaces.
 PATH_SEND_COUNT = 14
 MIN_PATH_RETRY_COUNT = 2
 URGENT_EXPOSURE = 10.0  # About six rounds of turns. A weak reader gets one turn in four.
@@ -184,11 +195,16 @@ class GossipQueue:
             for item in self._items.values()
         )
 
-    def has_waiting_message(self) -> bool:
-        """Return whether a message is unsent, requested or known to be lost."""
+    def has_waiting_call(self) -> bool:
+        """Return whether a call for help is unsent or requested, or a peer may lack it."""
         return any(
-            isinstance(item.record, Message) and not item.is_repeat for item in self._items.values()
+            item.is_urgent and (not item.is_repeat or self._is_lacked_by_peer(item))
+            for item in self._items.values()
         )
+
+    def has_waiting_mail(self) -> bool:
+        """Return whether a message or a text cell is unsent, requested or known to be lost."""
+        return any(_is_mail(item.record) and not item.is_repeat for item in self._items.values())
 
     def list_due_items(self, now_us: int) -> tuple[list[QueuedItem], list[QueuedItem]]:
         """Return the fresh items, least exposed first, and the others in FIFO order."""
@@ -236,6 +252,10 @@ class GossipQueue:
 
     def _is_needed_on_path(self, item: QueuedItem) -> bool:
         return not self.has_parallel_paths() and self._is_lacked_by_peer(item)
+
+
+def _is_mail(record: Record) -> bool:
+    return isinstance(record, Message) or (isinstance(record, Cell) and record.kind in MAIL_KINDS)
 
 
 def sort_messages(items: list[QueuedItem]) -> list[QueuedItem]:

@@ -89,7 +89,7 @@ class UrgentCalls:
         return bool(self._calls)
 
     def has_own_call(self) -> bool:
-        return any(map(is_urgent, self._state.unacknowledged.values()))
+        return self._state.has_pending_call
 
     def is_window_reserved(self, now_us: int) -> bool:
         return now_us < self._reserved_until_us and not self.has_own_call()
