@@ -244,3 +244,14 @@ def test_crashed_reader_returns_the_last_shown_position_to_a_restored_owner(ana,
     ana.receive_all(ben)
     ben.timeline.advance(30)
     assert show_position() == expected
+
+
+def test_boots_shorter_than_the_catch_up_time_count_toward_the_timeout(ana, ben, ridge, timeline):
+    ana.write_position(45)
+    ben.receive_all(ana)
+    states = []
+    for _ in range(9):
+        ben.restart().synchronize_clocks(ridge)
+        timeline.advance(121)
+        states.append(ben.view_owner(ana).state)
+    assert states == [OwnerState.CATCHING_UP] * 7 + [OwnerState.GONE] * 2

@@ -270,6 +270,8 @@ class NodeState:
         """Take another node's clock, or None if none is heard; return the size of the jump."""
         clock, was_set = self.clock, self.clock.is_set
         jump_us = clock.advance_to(clock.choose_time(mesh_us, now_us), now_us)
+        if not was_set and (mesh_us is not None or clock.boot_wall_us is not None):
+            self.presence.note_downtime(jump_us)
         if not was_set or jump_us > WALL_MARGIN_US:
             self.presence.jumped_us = now_us if was_set else DISTANT_PAST_US
             self.presence.lagging_offset_us = clock.offset_us - jump_us

@@ -9,7 +9,7 @@ than anything that this node showed before, whatever happened to its disk. Any o
 from collections.abc import Iterable, Sequence
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US, NodeContext
-from cellmesh.protocol.core.clock import MILLISECOND_US, WALL_MARGIN_US, MeshClock
+from cellmesh.protocol.core.clock import CLOCK_KEY, MILLISECOND_US, WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.columns import create_table
 from cellmesh.protocol.core.directory import Directory
 from cellmesh.protocol.core.ends import END_MARGIN_US, Ends, compute_written_us, has_last_texts
@@ -78,11 +78,12 @@ class Presence:
         self._ends = Ends(context, clock, store)
         self._gone: set[int] = set(context.load_record(GONE_KEY, ()))
         # When the timeout of an owner without evidence started, if not at the boot.
-        self._silences_us: dict[int, int] = {
-            address: max(-silence_us, catch_up_us - GONE_TIMEOUT_US)
-            for address, silence_us in context.load_record(SILENCES_KEY, ())
-        }
-        self._overdue: set[int] = set(self._silences_us)  # Their silence is on the disk.
+        self._silences_us: dict[int, int] = {}
+        # By overdue owner: for how long it was silent while this node ran. This is on the disk.
+        self._durations_us: dict[int, int] = dict(context.load_record(SILENCES_KEY, ()))
+        self._has_restarted = bool(context.load_record(CLOCK_KEY, None))
+        self._boot_durations_us = dict(self._durations_us)
+        self.note_downtime(catch_up_us)
         self.next_review_us = SILENCE_STORE_INTERVAL_US
         for address in sorted(self._gone):
             context.emit_event(OwnerGone(address, is_restored=True))
@@ -95,6 +96,15 @@ class Presence:
         for address in addresses:
             if time_us > heard_us[address] and address != self._context.address:
                 self._set_evidence(address, time_us, now_us)
+
+    def note_downtime(self, downtime_us: int) -> None:
+        """Continue the stored timeouts, given a bound of the time from the last sync to the boot.
+
+        Evidence from that time, or from that of a lost disk, gets as long again to arrive.
+        """
+        min_start_us = min(downtime_us + MAX_CONTACT_GAP_US, self.catch_up_us) - GONE_TIMEOUT_US
+        for address, duration_us in self._boot_durations_us.items():
+            self._silences_us[address] = max(-duration_us, min_start_us)
 
     def note_contact(self, now_us: int) -> None:
         self._contact_duration_us += min(max(0, now_us - self._contact_us), MAX_CONTACT_GAP_US)
@@ -229,7 +239,7 @@ class Presence:
     def review_owners(self, now_us: int) -> None:
         """Report the owners that have timed out, and store how long the overdue ones are silent."""
         self.next_review_us = now_us + SILENCE_STORE_INTERVAL_US
-        silences_us = []
+        durations_us = {}
         overdue_us, ends = now_us - self.catch_up_us, self._store.cells[END]
         heard_us = self.heard_us
         for address in self._directory.list_addresses():
@@ -238,11 +248,13 @@ class Presence:
             if address != self._context.address and address not in self._gone:
                 self._review_owner(address, now_us)
                 since_us = self._get_silence_start_us(address)
-                if address not in self._gone and (since_us < overdue_us or since_us < 0):
-                    silences_us.append((address, now_us - since_us))
-        if silences_us or self._overdue:
-            self._overdue = {address for address, _ in silences_us}
-            self._context.store_record(SILENCES_KEY, silences_us)
+                # Each boot may be shorter than the catch-up time.
+                is_overdue = since_us < overdue_us or (since_us <= 0 and self._has_restarted)
+                if is_overdue and address not in self._gone:
+                    durations_us[address] = now_us - since_us
+        if durations_us or self._durations_us:
+            self._durations_us = durations_us
+            self._context.require_record(SILENCES_KEY, durations_us)
 
     def view_owner(self, member: Member, is_isolated: bool, now_us: int) -> OwnerView:
         address, mask = member.address, self._vouched_masks[member.address]
@@ -298,12 +310,9 @@ class Presence:
         if time_us - self.heard_us[address] > self.catch_up_us:
             self.returned_us[address] = now_us
         self.heard_us[address] = time_us
-        if address in self._overdue and time_us > now_us - self.catch_up_us:
-            self._overdue.remove(address)  # Or a restart would continue its count.
-            silences_us = [
-                (each, now_us - self._get_silence_start_us(each)) for each in sorted(self._overdue)
-            ]
-            self._context.store_record(SILENCES_KEY, silences_us)
+        if address in self._durations_us and time_us > now_us - self._durations_us[address]:
+            del self._durations_us[address]  # Or a restart would continue its count.
+            self._context.require_record(SILENCES_KEY, self._durations_us)
         if not self._is_live[address]:
             self._review_owner(address, now_us)
         elif self._store.cells[END][address]:

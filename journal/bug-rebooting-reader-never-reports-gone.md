@@ -1,0 +1,16 @@
+# A reader that rebooted every two minutes never reported a dead radio gone
+
+**Found by** a model tester on a live mesh.
+
+**Symptom.** After 30 minutes the dead radio was still `catching_up`.
+
+**Cause.** A reader stored an owner's silence only once it exceeded the catch-up time, and after each boot waited a catch-up time again.
+
+**Fix.** After a restart, the silence of each owner without evidence is stored from the first review on. The wait after a boot is a minute
+more than the time since the disk's last sync, by the mesh clock, and at most the catch-up time. An old disk therefore still gets all of it.
+
+**Wrong guess.** That only owners with a held cell need a stored silence. The script's radio died before its first fix.
+
+**Still open.** The time for which a reader was off does not count, so it answers `catching_up` for up to 15 minutes after its boot.
+
+**Test.** `test_boots_shorter_than_the_catch_up_time_count_toward_the_timeout`.
