@@ -34,6 +34,17 @@ def test_place_round_trips(network, latitude, longitude):
             assert unpack_place(cell.value) == place
 
 
+def test_polygon_across_longitude_180_round_trips_and_stays_short(network):
+    def encode_polygon(longitudes):
+        place = POINT._replace(points=tuple(enumerate(longitudes, 1)))
+        cell = Cell(3, 16, 0, pack_place(place))
+        assert decode_record(network, data := encode_record(network, cell)) == cell
+        return data
+
+    crossing = encode_polygon([17_999_990, -17_999_990, 18_000_000, -18_000_000] * 6)
+    assert len(crossing) == len(encode_polygon([17_999_990, 17_999_970] * 12))
+
+
 def test_altered_code_gives_a_valid_place_or_is_malformed(network):
     data, valid_count = encode_record(network, Cell(3, 16, 0, pack_place(POINT))), 0
     for bit in range(8 * len(data)):

@@ -16,6 +16,7 @@ MIN_VERTEX_COUNT = 3
 MAX_VERTEX_COUNT = 24  # With both texts, the record is then about as long as the longest message.
 PLACE_UNITS_PER_DEGREE = 100_000  # 1.1 m of latitude.
 MAX_POLYGON_SPAN_DEGREES = 1
+MAX_LONGITUDE_UNITS = 180 * PLACE_UNITS_PER_DEGREE
 DELETED_PLACE = ""
 
 
@@ -40,6 +41,11 @@ def quantize_points(points: Iterable[tuple[float, float]]) -> tuple[tuple[int, i
             quantized.append(point)
     is_closed = len(quantized) > 1 and quantized[0] == quantized[-1]
     return tuple(quantized[:-1] if is_closed else quantized)
+
+
+def wrap_longitude_units(units: int) -> int:
+    """Wrap a longitude, or a difference of two. -180 and 180 degrees stay distinct neighbours."""
+    return (units + MAX_LONGITUDE_UNITS) % (2 * MAX_LONGITUDE_UNITS + 1) - MAX_LONGITUDE_UNITS
 
 
 def list_coordinates(place: PlaceValue) -> list[tuple[float, float]]:
@@ -68,9 +74,9 @@ def validate_place(place: PlaceValue) -> None:
         )
     for coordinates in list_coordinates(place):
         validate_position(*coordinates)
-    for axis, values in zip(
-        ("latitude", "longitude"), zip(*place.points, strict=True), strict=True
-    ):
+    latitudes = [latitude for latitude, _ in place.points]
+    offsets = [wrap_longitude_units(each - place.points[0][1]) for _, each in place.points]
+    for axis, values in (("latitude", latitudes), ("longitude", offsets)):
         span_degrees = (max(values) - min(values)) / PLACE_UNITS_PER_DEGREE
         if span_degrees > MAX_POLYGON_SPAN_DEGREES:
             raise WriteRefusedError(

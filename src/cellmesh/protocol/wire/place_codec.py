@@ -11,6 +11,7 @@ from cellmesh.protocol.places import (
     PlaceValue,
     pack_place,
     unpack_place,
+    wrap_longitude_units,
 )
 from cellmesh.protocol.provisioning import Network
 from cellmesh.protocol.values import WriteRefusedError
@@ -36,7 +37,7 @@ def write_place(writer: BitWriter, network: Network, value: str) -> None:
     previous, order = _get_reference_point(network), FIRST_POINT_ORDER
     for point in place.points:
         writer.write_signed(point[0] - previous[0], order)
-        writer.write_signed(point[1] - previous[1], order)
+        writer.write_signed(wrap_longitude_units(point[1] - previous[1]), order)
         previous, order = point, EDGE_ORDER
     writer.write_bits(place.place_id, PLACE_ID_BITS)
     writer.write_unsigned(PLACE_CATEGORIES.index(place.category), 1)
@@ -50,7 +51,8 @@ def read_place(reader: BitReader, network: Network) -> str:
         return DELETED_PLACE
     points, point, order = [], _get_reference_point(network), FIRST_POINT_ORDER
     for _ in range(point_count):
-        point = point[0] + reader.read_signed(order), point[1] + reader.read_signed(order)
+        latitude = point[0] + reader.read_signed(order)
+        point = latitude, wrap_longitude_units(point[1] + reader.read_signed(order))
         points.append(point)
         order = EDGE_ORDER
     place_id = reader.read_bits(PLACE_ID_BITS)
