@@ -30,7 +30,7 @@ def test_short_commands_do_not_accumulate_packets(stub_node, tmp_path, monkeypat
             connection = ClientConnection(gateway_socket)
             session = Session(locator, Backlog(locator), clients, place_log, connection)
             message = mesh_pb2.ToRadio(packet={"to": BEN, "id": packet_id, "decoded": decoded})
-            session.handle_payload(message.SerializeToString())
+            session.handle_payload(message.SerializeToString(), 0)
             if is_subscribed:
                 with locator.connect() as node:
                     session.handle_connection(node, node.get_info())

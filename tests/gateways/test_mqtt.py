@@ -78,7 +78,7 @@ def test_gone_owner_is_cleared_except_its_emergency(stub_node, gateway, client):
     assert emergency["value"]["text"] == "two trapped"
     assert emergency["last_position"] == {"latitude": 39.41, "longitude": -121.02}
     topics = {topic for topic in client.payloads if "/ana/" in topic}
-    assert topics == {"nodes/ana/state", "nodes/ana/emergency"}
+    assert topics == {"nodes/ana/state", "nodes/ana/emergency", "nodes/ana/calls/7-1"}
 
     client.publish("dismiss", "ANA")
     client.wait_for_text("nodes/ana/emergency", None)

@@ -137,8 +137,11 @@ def test_gateway_restart_sends_what_it_missed(stub_node, gateway, user):
     gateway.start()
 
     user.wait_for_chat(texts[-1])
-    _, notice, *inbox_texts = user.list_chat_texts()
-    assert (notice.startswith("The gateway was disconnected"), inbox_texts) == (True, texts)
+    user.wait_for_chat('The EMERGENCY call "two trapped" of ana has ended.')
+    user.wait_for_chat("The gateway was disconnected")
+    chat_texts = user.list_chat_texts()[1:]
+    assert [each for each in chat_texts if not each.startswith("The ")] == texts
+    assert len(chat_texts) == len(texts) + 2
     user.wait_for_event(lambda event: find_detail(event, "emergency").get("cancel") == "true")
     assert wait_for_sent_messages(stub_node, 1) == [("#all", "Dana: queued", False)]
 

@@ -159,6 +159,22 @@ def test_dismissed_place_stays_deleted_after_a_restart(stub_node, server):
         server.wait_for_event(uid=f"{uid}-end")
 
 
+@pytest.mark.parametrize("is_deletion", [False, True])
+def test_change_of_a_radios_place_is_undone_with_a_notice(stub_node, server, is_deletion):
+    places = {"place_0": create_place_cell(1, "Zone", (39.5, -121))}
+    stub_node.set_view(replace(stub_node.views[1], places=places))
+    with start_gateway(stub_node, server):
+        server.accept_connection()
+        marker = server.wait_for_event(type="b-m-p-s-m")
+        server.events.clear()
+        event = set_year(etree.tostring(marker).decode().replace("39.5", "39.6"), 2090)
+        event = event.replace('__cellmesh time="2090', '__cellmesh time="2020')
+        link = f'<link uid="{marker.get("uid")}"/><__forcedelete/>'
+        server.send_events(format_event("x", "t-x-d-d", link) if is_deletion else event)
+        server.wait_for_chat("which only ana can change")
+        assert server.wait_for_event(uid=marker.get("uid")).find("point").get("lat") == "39.5"
+
+
 def test_imported_place_follows_the_mesh_under_its_own_uid(tmp_path, server):
     with (
         LiveMesh(tmp_path) as mesh,

@@ -13,6 +13,7 @@ from cellmesh.client import requests
 from cellmesh.client.directory import FORMAT_VERSION, DataDirectory, Manifest
 from cellmesh.client.model import (
     API_VERSION,
+    Call,
     Cell,
     Confirmation,
     Emergency,
@@ -45,8 +46,12 @@ def create_view(address, name, *, position=(39.4, -121.0), fix_age_s=20, sequenc
 
 
 def add_emergency(view, sequence, text, active=True):
-    cell = Cell(Emergency(active, text), Version(1, 7, sequence), 30)
-    return msgspec.structs.replace(view, emergency=cell)
+    """Raise a call that replaces those of `view`, or clear its last one."""
+    calls = [msgspec.structs.replace(call, active=False) for call in view.calls]
+    calls += [Call(f"7-{sequence}", text, True)] * active
+    call_id = calls[-1].call_id if calls else None
+    cell = Cell(Emergency(active, text, call_id), Version(1, 7, sequence), 30)
+    return msgspec.structs.replace(view, emergency=cell, calls=tuple(calls))
 
 
 def remove_cells(view, state, last_heard_s):

@@ -53,11 +53,13 @@ class Bridge:
         self.feed.confirm_items(items)
         self.save_state()
 
-    def dismiss_last_known(self, name: str, version: Version | None = None) -> None:
-        """Dismiss the emergency of the radio `name`, or else the last known places of that name.
+    def dismiss_last_known(
+        self, name: str, version: Version | None = None, call_id: str | None = None
+    ) -> None:
+        """Dismiss the calls of the radio `name`, or else the last known places of that name.
 
-        Only what the client can have seen is dismissed: `version`, or by default what the server
-        has confirmed. Raise `InputError` if there is none, or if the node vouches for it.
+        Only what the client can have seen is dismissed: `call_id` or `version`, or by default what
+        the server has confirmed. Raise `InputError` if there is none, or its owner is in contact.
         """
         lookup_key = get_lookup_key(name)
         with self.feed.lock:
@@ -66,8 +68,9 @@ class Bridge:
                 for each in self.feed.list_items(Alert)
                 if each.is_set and get_lookup_key(each.name) == lookup_key
             ]
-            if any(isinstance(each, Alert) and not each.is_last_known for each in items):
-                raise InputError(f"{name} is in contact, so only it can clear that")
+            alerts = [each for each in items if isinstance(each, Alert)]
+            if alerts and all(each.is_in_contact for each in alerts):
+                raise InputError(f"{alerts[0].name} is in contact, so only it can clear that")
             items = items or [
                 each
                 for each in self.feed.list_items(Marker)
@@ -77,10 +80,14 @@ class Bridge:
             ]
             if not items:
                 raise InputError(f"{name[:80]!r} names no emergency and no last known place")
+            if call_id is not None:
+                items = [each for each in alerts if each.call_id == call_id]
+            elif version:
+                items = [each for each in items if each.version == version]
+            else:
+                items = [each for each in items if self.feed.is_shown(each)]
             named_items = [
-                each
-                for each in items
-                if (each.version == version if version else self.feed.is_shown(each))
+                each for each in items if not (isinstance(each, Alert) and each.is_in_contact)
             ]
             if not named_items:
                 raise InputError(f"{name[:80]!r} has changed since the request was made")

@@ -43,6 +43,7 @@ class Feed:
         self._added_entry_keys: set[str] = set()
         for record in store.read_records():
             self._get_table(type(record))[record.key] = record
+        self.is_new = not self._items
         # As in `ServerContact`, but current. A request that arrives now was made after it.
         self.contact_time = next((each.time for each in self.list_items(ServerContact)), None)
 
@@ -96,7 +97,7 @@ class Feed:
             self.contact_time = end_time
             self.set_record(ServerContact(end_time))
             for outage in self.list_items(Outage)[:-MAX_OUTAGE_COUNT]:
-                self._evict_item(outage)
+                self.evict_item(outage)
 
     def add_entries(self, entries: list[Entry]) -> None:
         """Skip repeats, and the forwarded entries that precede the history."""
@@ -116,11 +117,11 @@ class Feed:
         A request that the server sent earlier cannot refer to `items`.
         """
         for item in items:
-            if isinstance(item, Alert | Marker) and item.is_active:
-                self.set_record(Shown(item.key, item.version))
+            if isinstance(item, Alert) or (isinstance(item, Marker) and item.is_active):
+                self.set_record(_create_shown(item))
 
     def is_shown(self, item: Alert | Marker) -> bool:
-        shown = Shown(item.key, item.version)
+        shown = _create_shown(item)
         return self.get_item(Shown, shown.key) == shown
 
     def take_changes(self, include_unchanged: bool = False) -> list[Item]:
@@ -141,13 +142,16 @@ class Feed:
                     self.set_record(Forwarded(item.key))
             for entry in self.list_items(Entry)[:-HISTORY_SIZE]:
                 if self.is_forwarded(entry):
-                    self._evict_item(entry)
+                    self.evict_item(entry)
             finished = [each for each in self.list_items(Request) if each.is_finished]
             for request in finished[:-HISTORY_SIZE]:
                 if request.key not in self._changes:
-                    self._evict_item(request)
+                    self.evict_item(request)
 
-    def _evict_item(self, item: Entry | Request | Outage) -> None:
+    def evict_item(self, item: Alert | Entry | Request | Outage) -> None:
+        """Hold `lock`."""
+        if isinstance(item, Alert):
+            self.remove_record(_create_shown(item))
         if isinstance(item, Entry):
             del self._items[Entry][item.key]
         else:
@@ -157,3 +161,8 @@ class Feed:
 
     def _get_table(self, item_type: type[ItemT]) -> dict[str, ItemT]:
         return self._items.setdefault(item_type, {})  # type: ignore[return-value]
+
+
+def _create_shown(item: Alert | Marker) -> Shown:
+    """A call keeps its key, whatever its version."""
+    return Shown(item.key, item.version if isinstance(item, Marker) else None)

@@ -42,21 +42,26 @@ class Radio(Struct, frozen=True):
 
 
 class Alert(Struct, frozen=True, tag="alert"):
-    """A radio's emergency cell. A cleared one stays, for the clients that missed its end."""
+    """One call for help. An ended one stays, for the clients that missed its end."""
 
     address: int
     name: str
     is_set: bool
     text: str
-    version: Version
+    version: Version | None  # Of the cell, when it last had the active call.
     written_at: int | None
     position: Position | None
     is_last_known: bool  # The node cannot vouch for it.
     is_dismissed: bool = False
+    call_id: str = ""
+    is_in_contact: bool = False  # The node lists the call, and hears its owner.
+    ended_at: float | None = None  # When the gateway learned of the end.
+    is_replaced: bool = False  # Its owner had another active call then.
+    is_converted: bool = False  # From format 1, which has one alert for each radio.
 
     @property
     def key(self) -> str:
-        return f"alert/{self.name}"
+        return f"alert/{self.name}" + ("" if self.is_converted else f"/{self.call_id}")
 
     @property
     def is_active(self) -> bool:
@@ -82,10 +87,10 @@ class Marker(Struct, frozen=True):
 
 
 class Shown(Struct, frozen=True, tag="shown"):
-    """The server has confirmed this version of an alert or a marker, so a client may dismiss it."""
+    """The server has confirmed an alert, or this version of a marker. A client may dismiss it."""
 
     item_key: str
-    version: Version
+    version: Version | None
 
     @property
     def key(self) -> str:
@@ -227,7 +232,7 @@ class Request(Struct, frozen=True, tag="request"):
 class Eviction(Struct, frozen=True):
     """`item` has left the history."""
 
-    item: Entry | Request | Outage
+    item: Alert | Entry | Request | Outage
 
     @property
     def key(self) -> str:

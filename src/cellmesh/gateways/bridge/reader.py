@@ -18,13 +18,13 @@ from cellmesh.client.model import (
     NodeInfo,
     NodeView,
 )
-from cellmesh.client.places import get_version_order
+from cellmesh.gateways.bridge.calls import CallTracker
 from cellmesh.gateways.bridge.feed import Feed
-from cellmesh.gateways.bridge.items import Alert, DatedCell, Entry, Marker, NodeStatus, Radio
+from cellmesh.gateways.bridge.items import DatedCell, Entry, Marker, NodeStatus, Radio
 from cellmesh.gateways.bridge.outage_log import OutageLog
 from cellmesh.gateways.follower import InboxPosition, NodeFollower, NodeLocator
 from cellmesh.gateways.place_log import PlaceLog
-from cellmesh.gateways.presentation import convert_age_to_timestamp, get_emergency_cell
+from cellmesh.gateways.presentation import convert_age_to_timestamp
 from cellmesh.scenario.names import get_lookup_key
 
 RADIO_CELL_NAMES: tuple[CellName, ...] = ("display_name", "position", "telemetry", "status")
@@ -45,6 +45,7 @@ class NodeReader(NodeFollower):
         self._place_revision = -1
         self._handle_write = handle_write
         self._speed = 1.0
+        self._call_tracker = CallTracker(feed)
         self._listed_keys: frozenset[str] = frozenset()  # The recipients in the last list.
         self._outage_log = OutageLog(f"node {locator.node_name!r}")
 
@@ -83,10 +84,7 @@ class NodeReader(NodeFollower):
             if radio.name not in names:
                 cells = radio.last_known | radio.cells
                 self._feed.set_item(replace(radio, state="catching_up", cells={}, last_known=cells))
-        with self._feed.lock:
-            for alert in self._feed.list_items(Alert):
-                if alert.name not in names:
-                    self._feed.set_item(replace(alert, is_last_known=True))
+        self._call_tracker.record_addresses({view.address for view in views})
         self.update_markers()
 
     def update_markers(self) -> None:
@@ -140,40 +138,15 @@ class NodeReader(NodeFollower):
         self._place_log.record_view(
             view, lambda age_s: convert_age_to_timestamp(age_s, self._speed, request_time_s)
         )
-        with self._feed.lock:
-            self._update_alert(view, radio, request_time_s)
-
-    def _update_alert(self, view: NodeView, radio: Radio, request_time_s: float) -> None:
-        """Only a newer cell ends an alert: the node may have lost the one that raised it."""
-        old_alert = self._feed.get_item(Alert, f"alert/{view.name}")
-        cell = get_emergency_cell(view)
-        is_last_known = cell is not view.emergency
-        if cell is None or (
-            old_alert
-            and is_last_known
-            and get_version_order(cell.version) < get_version_order(old_alert.version)
-        ):
-            if old_alert:
-                self._feed.set_item(replace(old_alert, is_last_known=True))
-            return
         fix = radio.get_newest_cell("position")
-        position = fix.value if fix else old_alert.position if old_alert else None
-        alert = Alert(
-            view.address,
-            view.name,
-            cell.value.active,
-            cell.value.text,
-            cell.version,
-            self._get_write_time(cell, old_alert, request_time_s),
-            position if cell.value.active else None,
-            is_last_known,
+        self._call_tracker.record_view(
+            view,
+            fix.value if fix else None,
+            lambda cell: self._get_write_time(cell, None, request_time_s),
         )
-        if old_alert and is_last_known and old_alert.version == cell.version:
-            alert = replace(alert, is_dismissed=old_alert.is_dismissed)
-        self._feed.set_item(alert)
 
     def _get_write_time(
-        self, cell: Cell[Any], old_cell: DatedCell | Alert | None, request_time_s: float
+        self, cell: Cell[Any], old_cell: DatedCell | None, request_time_s: float
     ) -> int | None:
         """Date each version once, so that an unchanged cell is not published again."""
         if old_cell and old_cell.version == cell.version and old_cell.written_at is not None:

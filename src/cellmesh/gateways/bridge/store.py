@@ -9,8 +9,9 @@ from pathlib import Path
 import msgspec
 
 from cellmesh.errors import InputError
-from cellmesh.gateways.bridge.items import Record
+from cellmesh.gateways.bridge.items import Alert, Record
 from cellmesh.gateways.web.database import open_database
+from cellmesh.protocol.calls import UNNUMBERED_PREFIX, unpack_call
 
 FORMAT_VERSION = 2
 TABLE_DEFINITIONS = ("records (key TEXT PRIMARY KEY, value BLOB NOT NULL)",)
@@ -30,7 +31,7 @@ class BridgeStore:
         with self._open_database() as database:
             rows = database.execute("SELECT value FROM records ORDER BY rowid")
             decoder = msgspec.json.Decoder(Record)
-            return [decoder.decode(value) for (value,) in rows]
+            return [_convert_record(decoder.decode(value)) for (value,) in rows]
 
     def set_record(self, key: str, record: Record | None) -> None:
         with self._lock:
@@ -74,3 +75,14 @@ class BridgeStore:
             with contextlib.closing(sqlite3.connect(self._path, timeout=1)) as database:
                 if database.execute("PRAGMA user_version").fetchone() == (1,):
                     database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+
+
+def _convert_record(record: Record) -> Record:
+    """Give an alert of format 1 the ID that the node gives to such a call."""
+    if not isinstance(record, Alert) or record.call_id:
+        return record
+    call = unpack_call(UNNUMBERED_PREFIX + record.text)
+    call_id = call.call_id if call and record.is_set else ""
+    return msgspec.structs.replace(
+        record, call_id=call_id, is_in_contact=not record.is_last_known, is_converted=True
+    )

@@ -12,6 +12,7 @@ import msgspec
 from cellmesh.client import NodeClient, RequestRefusedError, UnavailableError
 from cellmesh.errors import InputError
 from cellmesh.gateways.follower import INBOX_START, InboxPosition, NodeLocator
+from cellmesh.gateways.meshtastic.calls import list_ended_keys
 from cellmesh.gateways.meshtastic.state_file import read_state_file, write_state_file
 
 EntryId = tuple[int, float]  # An inbox entry's `cursor` and `received_at`.
@@ -19,7 +20,7 @@ EntryId = tuple[int, float]  # An inbox entry's `cursor` and `received_at`.
 
 class ReadState(msgspec.Struct, frozen=True):
     position: InboxPosition = INBOX_START  # Of the last entry that was read.
-    # Whose expiry notices were read, and the keys of the read notices of unverified cells.
+    # Whose expiry notices were read, and the keys of the read notices of cells and calls.
     expired_message_ids: frozenset[str] = frozenset()
     # Of every read entry. They still apply if a restore loses the entry at `position`.
     entry_ids: frozenset[EntryId] = frozenset()
@@ -46,7 +47,9 @@ class Backlog:
         stored_state = read_state_file(self._path, ReadState, "forwarding the whole inbox")
         self.read_state = stored_state or ReadState()
         if stored_state is None:
-            self.set_state(ReadState(_read_start_position(locator, None)))
+            self.set_state(
+                ReadState(_read_start_position(locator, None), _read_ended_keys(locator))
+            )
         position = self.read_state.position
         if position.cursor and position.received_at is None:  # As earlier releases stored it.
             position = _read_start_position(locator, position)
@@ -85,6 +88,12 @@ class Backlog:
         if not self._path.exists():
             with contextlib.suppress(InputError), self._locator.connect(), self._lock:
                 write_state_file(self._path, self.read_state)
+
+
+def _read_ended_keys(locator: NodeLocator) -> frozenset[str]:
+    with contextlib.suppress(UnavailableError), locator.connect() as node:
+        return frozenset(list_ended_keys(node.list_nodes()))
+    return frozenset()
 
 
 def _read_start_position(locator: NodeLocator, position: InboxPosition | None) -> InboxPosition:

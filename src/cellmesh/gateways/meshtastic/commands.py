@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 from google.protobuf.message import DecodeError
@@ -20,7 +20,7 @@ from cellmesh.gateways.meshtastic.schema import (
 from cellmesh.gateways.meshtastic.text_commands import TextCommand, parse_command
 from cellmesh.gateways.meshtastic.translation import format_node_id, get_node_number
 from cellmesh.gateways.meshtastic.waypoints import ICONS, NEVER_EXPIRY_TIME
-from cellmesh.gateways.presentation import ELLIPSIS, shorten_text
+from cellmesh.gateways.presentation import ELLIPSIS, get_emergency_cell, shorten_text
 from cellmesh.protocol.values import (
     MAX_EMERGENCY_SIZE_BYTES,
     MAX_MESSAGE_SIZE_BYTES,
@@ -56,10 +56,20 @@ class Outcome(NamedTuple):
     warning: str | None = None  # Set if the node did less than the packet requested.
 
 
-def execute_packet(node: NodeClient, packet: Any, channels: Sequence[str] | None) -> Outcome:
-    """An error means that the `MeshPacket` had no known effect. `channels` are the handshake's."""
+def execute_packet(
+    node: NodeClient,
+    packet: Any,
+    channels: Sequence[str] | None,
+    was_call_known: Callable[[str], bool],
+) -> Outcome:
+    """An error means that the `MeshPacket` had no known effect. `channels` are the handshake's.
+
+    `was_call_known` tells whether the client can have known a `call_id` when it sent the packet.
+    """
     port_number = packet.decoded.portnum
     if command := parse_command(packet):
+        if command.name == "clear":
+            return Outcome(_clear_call(node, was_call_known))
         return _execute_command(node, packet, command, channels)
     if port_number in TEXT_PORT_NUMBERS:
         message = _send_text(node, packet, channels)
@@ -75,11 +85,21 @@ def execute_packet(node: NodeClient, packet: Any, channels: Sequence[str] | None
     raise PacketRefusedError(RoutingError.BAD_REQUEST, f"portnum={port_number} is not supported")
 
 
+def _clear_call(node: NodeClient, was_call_known: Callable[[str], bool]) -> CellWrite | None:
+    cell = get_emergency_cell(node.get_node(node.get_info().name))
+    if cell is None or cell.value.call_id is None:
+        return None
+    if cell.value.active and not was_call_known(cell.value.call_id):
+        raise PacketRefusedError(
+            RoutingError.BAD_REQUEST,
+            f'the emergency "{cell.value.text}" is newer than this clear; repeat it to end that',
+        )
+    return node.clear_emergency(cell.value.call_id)
+
+
 def _execute_command(
     node: NodeClient, packet: Any, command: TextCommand, channels: Sequence[str] | None
 ) -> Outcome:
-    if command.name == "clear":
-        return Outcome(node.clear_emergency())
     if command.name == "order":
         recipient, key = _get_recipient(node, packet, channels), create_idempotency_key(packet.id)
         return Outcome(node.send_message(recipient, command.text, key, confirm=True))

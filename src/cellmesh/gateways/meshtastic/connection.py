@@ -1,10 +1,14 @@
 """A client's socket, and what TCP reveals about the client's reads."""
 
 import contextlib
+import fcntl
 import io
 import math
 import select
 import socket
+import sys
+import termios
+import threading
 import time
 from typing import Any
 
@@ -18,6 +22,8 @@ POLL_INTERVAL_MS = 200
 class ClientConnection(io.RawIOBase):
     def __init__(self, client_socket: socket.socket) -> None:
         self._socket = client_socket
+        self._read_size_bytes = 0
+        self._read_lock = threading.Lock()
         # The latest `time.monotonic` at which the stream had not ended. The time at which its end
         # is read is only an upper bound, since this process may have been paused.
         self.last_open_time_s = -math.inf
@@ -25,13 +31,27 @@ class ClientConnection(io.RawIOBase):
     def readable(self) -> bool:
         return True
 
+    def tell(self) -> int:
+        return self._read_size_bytes
+
+    def count_input_bytes(self) -> int:
+        """Return how many the client has sent, whether or not they have been read."""
+        with self._read_lock:
+            unread_size = bytes(4)
+            with contextlib.suppress(OSError, ValueError):  # The socket is closed.
+                unread_size = fcntl.ioctl(self._socket, termios.FIONREAD, unread_size)
+            return self._read_size_bytes + int.from_bytes(unread_size, sys.byteorder)
+
     def readinto(self, buffer: Any) -> int:
         poller = select.poll()
         poller.register(self._socket, select.POLLIN)
         while True:
             now_s = time.monotonic()
             if poller.poll(0):
-                return self._socket.recv_into(buffer)
+                with self._read_lock:
+                    size_bytes = self._socket.recv_into(buffer)
+                    self._read_size_bytes += size_bytes
+                return size_bytes
             self.last_open_time_s = now_s
             poller.poll(POLL_INTERVAL_MS)
 

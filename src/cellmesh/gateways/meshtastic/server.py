@@ -82,7 +82,7 @@ class ConnectionHandler(socketserver.StreamRequestHandler):
         try:
             for payload in read_payloads(stream):
                 try:
-                    session.handle_payload(payload)
+                    session.handle_payload(payload, stream.tell())
                 except DecodeError as error:
                     logger.warning("Dropped a frame: %s", error)
         finally:

@@ -1,6 +1,7 @@
 """The state of one client connection."""
 
 import contextlib
+import functools
 import logging
 import threading
 from typing import Any
@@ -24,6 +25,7 @@ from cellmesh.gateways.follower import (
     NodeLocator,
 )
 from cellmesh.gateways.meshtastic.backlog import Backlog, EntryId, ReadState
+from cellmesh.gateways.meshtastic.calls import CallReporter
 from cellmesh.gateways.meshtastic.commands import (
     PacketRefusedError,
     Write,
@@ -53,7 +55,6 @@ from cellmesh.gateways.meshtastic.waiting_clients import (
 )
 from cellmesh.gateways.meshtastic.waypoints import WaypointReporter
 from cellmesh.gateways.place_log import PlaceLog
-from cellmesh.gateways.presentation import get_emergency_cell, get_emergency_key
 
 # From the handshake to the first forwarded packet. `meshtastic --info` aborts if its receiving
 # thread handles a text while it prints the node list.
@@ -93,7 +94,7 @@ class Session(NodeFollower):
         self._notice_filter = NoticeFilter()
         self._place_log = place_log
         self._waypoint_reporter = WaypointReporter(place_log)
-        self._emergency_versions: dict[int, tuple[int, int]] = {}  # The last reported, by address.
+        self._call_reporter = CallReporter()
         inherited_state = waiting_clients.get_inherited_state()
         # Mostly those of commands that have exited. They keep their first deadline.
         self._retained_packets = [
@@ -104,8 +105,11 @@ class Session(NodeFollower):
         self._unacknowledged_packets = [*inherited_state.packets, *self._retained_packets]
         self._read_tracker.has_sent_command = inherited_state.has_sent_command
 
-    def handle_payload(self, payload: bytes) -> None:
-        """Handle one `ToRadio` message. A disconnection notice needs no action."""
+    def handle_payload(self, payload: bytes, end_offset: int) -> None:
+        """Handle the `ToRadio` message that ends at `end_offset` of the client's stream.
+
+        A disconnection notice needs no action.
+        """
         message = decode_message("ToRadio", payload)
         with self._lock:
             if not self._list_own_packets():
@@ -115,7 +119,7 @@ class Session(NodeFollower):
             elif message.HasField("packet"):
                 # A client that has seen one queue status waits for one after each packet.
                 self._connection.send_payloads([encode_queue_status(message.packet.id)])
-                self._handle_packet(message.packet)
+                self._handle_packet(message.packet, end_offset)
                 self._read_tracker.renew_deadline()
             elif message.HasField("heartbeat"):
                 self._connection.send_payloads([encode_queue_status()])
@@ -137,7 +141,7 @@ class Session(NodeFollower):
                 self._report_view(view)
             self._notice_filter.record_initial_views(views)
             for view in views:
-                self._report_emergency(node, view)
+                self._report_calls(node, view)
                 self._report_unverified_cells(node, view)
             self._report_places()
             self._send_acknowledgements(node)
@@ -155,12 +159,12 @@ class Session(NodeFollower):
             return
         with self._lock:
             if isinstance(change, NodeView):
-                self._report_emergency(node, change)  # It may have been cleared since.
                 self._place_log.record_view(change)
                 # `change` can be older than the last handshake, and clients accept any position.
                 with self._place_log.view_lock:
                     view = self._read_view(node, change.name)
                     self._record_places([view])
+                self._report_calls(node, view)
                 self._report_places()
                 if view.state != "gone" or change.state == "gone":  # After the final view.
                     self._report_view(view)
@@ -267,19 +271,26 @@ class Session(NodeFollower):
         self._translator.set_info(info)
         self._translator.channels = info.channels
         self._reported_views = {view.address: view for view in views}
+        for view in views:
+            self._record_own_calls(view)
         self._connection.send_payloads(self._translator.encode_handshake(config_id, views))
         if not self.is_started():
             self._read_tracker.renew_deadline()
             self.start()
 
-    def _handle_packet(self, packet: Any) -> None:
+    def _handle_packet(self, packet: Any, end_offset: int) -> None:
         if packet.decoded.portnum not in TEXT_PORT_NUMBERS:
             self._read_tracker.has_sent_command = True
         try:
             with convert_errors_to_refusals(), self.locator.connect() as node:
                 responses = answer_query(node, self._translator, packet)
                 write, warning = (
-                    execute_packet(node, packet, self._translator.channels)
+                    execute_packet(
+                        node,
+                        packet,
+                        self._translator.channels,
+                        functools.partial(self._was_call_known, end_offset),
+                    )
                     if responses is None
                     else (None, None)
                 )
@@ -289,6 +300,8 @@ class Session(NodeFollower):
                 self._translator.encode_refusal(packet.id, error.routing_error, str(error))
             )
             return
+        if isinstance(write, CellWrite) and isinstance(write.value, dict):
+            self._call_reporter.record_own_calls(filter(None, [write.value.get("call_id")]), 0)
         if warning:
             logger.warning(warning)
             self._connection.send_payloads([encode_notification(packet.id, warning)])
@@ -336,22 +349,24 @@ class Session(NodeFollower):
         self._forward_text(node, [payload], address)
         self._expired_message_ids |= {message.message_id}
 
-    def _report_emergency(self, node: NodeClient, view: NodeView) -> None:
-        if (cell := get_emergency_cell(view)) is None:
-            return
-        version, key = (
-            (cell.version.epoch, cell.version.sequence),
-            get_emergency_key(view.address, cell),
-        )
-        # An older view from the stream must not end an emergency that the handshake reported.
-        reported_version = self._emergency_versions.get(view.address, (-1, -1))
-        if version == reported_version or (version < reported_version and not cell.value.active):
-            return
-        is_earlier = key in self._initial_read_state.expired_message_ids
-        payloads = self._translator.encode_emergency_notice(view, cell, key, is_earlier)
-        self._forward_text(node, payloads, view.address)
-        self._emergency_versions[view.address] = version
-        self._expired_message_ids |= {key}
+    def _report_calls(self, node: NodeClient, view: NodeView) -> None:
+        """`view` must be current: an older one would end a call that is active."""
+        read_keys = self._initial_read_state.expired_message_ids
+        self._record_own_calls(view)
+        for notice in self._call_reporter.generate_notices(view, read_keys):
+            payloads = self._translator.encode_call_notice(view.address, notice)
+            self._forward_text(node, payloads, view.address)
+            self._expired_message_ids |= {notice.key}
+
+    def _was_call_known(self, packet_end_offset: int, call_id: str) -> bool:
+        """If not, the packet's refusal tells the client of the call."""
+        self._call_reporter.record_own_calls([call_id], self._connection.count_input_bytes())
+        return self._call_reporter.was_known(call_id, packet_end_offset)
+
+    def _record_own_calls(self, view: NodeView) -> None:
+        if view.address == self.locator.address:
+            call_ids = (call.call_id for call in view.calls)
+            self._call_reporter.record_own_calls(call_ids, self._connection.count_input_bytes())
 
     def _report_unverified_cells(self, node: NodeClient, view: NodeView) -> None:
         key = self._notice_filter.get_key(view)

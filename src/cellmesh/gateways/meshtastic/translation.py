@@ -7,8 +7,6 @@ from collections.abc import Sequence
 from typing import Any
 
 from cellmesh.client.model import (
-    Cell,
-    Emergency,
     InboxGap,
     InboxItem,
     LateCells,
@@ -16,6 +14,7 @@ from cellmesh.client.model import (
     NodeView,
     SentMessage,
 )
+from cellmesh.gateways.meshtastic.calls import CallNotice
 from cellmesh.gateways.meshtastic.schema import (
     ALERT_PRIORITY,
     BROADCAST_NODE_NUMBER,
@@ -237,24 +236,12 @@ class Translator:
         numbers = (self.node_number, self.node_number)
         return _encode_text_packets(numbers, _encode_text(text, False), packet_id, False)
 
-    def encode_emergency_notice(
-        self, view: NodeView, cell: Cell[Emergency], key: str, is_earlier: bool
-    ) -> list[bytes]:
-        """An emergency that is still active is never labelled as earlier."""
-        text = f"{NOTICE_PREFIX} {view.name} has cleared its emergency"
-        if cell.value.active:
-            text = f"{NOTICE_PREFIX} EMERGENCY of {view.name}"
-            if cell.value.text:
-                text += f': "{cell.value.text}"'
-            if position := (view.last_known and view.last_known.position) or view.position:
-                text += f", last position {format_position(position.value)}"
-            if view.state != "alive":
-                text += ". It is not in contact."
+    def encode_call_notice(self, address: int, notice: CallNotice) -> list[bytes]:
         return _encode_text_packets(
-            (get_node_number(view.address), self.node_number),
-            _encode_text(text, is_earlier and not cell.value.active),
-            zlib.crc32(key.encode()),
-            cell.value.active,
+            (get_node_number(address), self.node_number),
+            _encode_text(notice.text, notice.is_earlier),
+            zlib.crc32(notice.key.encode()),
+            notice.is_alert,
         )
 
     def encode_expiry_notice(

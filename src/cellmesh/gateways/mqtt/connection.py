@@ -126,17 +126,17 @@ class BrokerConnection:
     def publish_retained(
         self,
         publications: Iterable[tuple[str, bytes]],
-        handle_acknowledgement: Callable[[str], object],
+        handle_acknowledgement: Callable[[tuple[str, bytes]], object],
     ) -> None:
         """Return once the broker has acknowledged all. With none, only check the connection."""
-        for topic, payload in publications:
+        for publication in publications:
 
-            def handle_reply(code: ReasonCode, topic: str = topic) -> None:
-                self._create_check(f"the topic {self._prefix}{topic}")(code)
+            def handle_reply(code: ReasonCode, sent: tuple[str, bytes] = publication) -> None:
+                self._create_check(f"the topic {self._prefix}{sent[0]}")(code)
                 if not code.is_failure:
-                    handle_acknowledgement(topic)
+                    handle_acknowledgement(sent)
 
-            self._publish(topic, payload, handle_reply)
+            self._publish(*publication, handle_reply)
         self._wait_for_replies()
 
     def clear_topics(self, topics: list[str]) -> list[str]:

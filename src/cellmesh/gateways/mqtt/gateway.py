@@ -21,7 +21,12 @@ from cellmesh.gateways.follower import NodeLocator
 from cellmesh.gateways.mqtt.connection import BrokerConnection, BrokerSettings, Publication
 from cellmesh.gateways.mqtt.deliveries import DeliveryLog
 from cellmesh.gateways.mqtt.receiver import REQUEST_OPTIONS, RequestReceiver
-from cellmesh.gateways.mqtt.topics import OWNED_TOPIC_FILTERS, STATUS_TOPIC, encode_item
+from cellmesh.gateways.mqtt.topics import (
+    OWNED_TOPIC_FILTERS,
+    STATUS_TOPIC,
+    encode_emergency,
+    encode_item,
+)
 
 DEFAULT_PORTS = {"mqtt": 1883, "mqtts": 8883}
 MAX_PREFIX_LENGTH = 256
@@ -85,7 +90,8 @@ class BrokerSession:
             while True:
                 self._wake_event.clear()
                 items = feed.take_changes(include_unchanged=not is_complete)
-                payloads = self._encode_items(items)
+                alerts = [item for item in items if isinstance(item, Alert)]
+                payloads = self._announce_calls(alerts) | self._encode_items(items)
                 if not is_complete:
                     # Before the node has been read, a listed topic may still be current.
                     is_complete = any(isinstance(item, NodeStatus) for item in items)
@@ -107,6 +113,25 @@ class BrokerSession:
         self._connection.unsubscribe(OWNED_TOPIC_FILTERS)
         self._payloads = self._listed_payloads.copy()
 
+    def _announce_calls(self, alerts: list[Alert]) -> dict[str, bytes]:
+        """Publish each new call, even one that has ended. Return the payloads that then apply."""
+        feed = self._bridge.feed
+        new_alerts = {
+            encode_emergency(each.name, each): [each]
+            for each in alerts
+            if not (feed.is_shown(each) or each.is_converted)
+        }
+        self._connection.publish_retained(
+            new_alerts, lambda publication: feed.record_shown(new_alerts[publication])
+        )
+        self._payloads.update(new_alerts.keys())
+        shown_alerts = {
+            each.name: each
+            for each in (feed.list_items(Alert) if alerts else ())
+            if each.is_active and (feed.is_shown(each) or each.is_converted)
+        }
+        return dict(encode_emergency(each.name, shown_alerts.get(each.name)) for each in alerts)
+
     def _encode_items(self, items: list[Item]) -> dict[str, bytes]:
         payloads: dict[str, bytes] = {}
         for item in items:
@@ -122,15 +147,14 @@ class BrokerSession:
         changes = {k: v for k, v in payloads.items() if self._payloads.get(k) != v}
         if STATUS_TOPIC in changes:  # "online" follows the topics for which it vouches.
             changes[STATUS_TOPIC] = changes.pop(STATUS_TOPIC)
-        items_by_topic = {
-            topic: [item]
+        markers = {
+            publication: [item]
             for item in items
-            if isinstance(item, Alert | Marker)
-            for topic in encode_item(item)
+            if isinstance(item, Marker)
+            for publication in encode_item(item).items()
         }
         self._connection.publish_retained(
-            changes.items(),
-            lambda topic: self._bridge.feed.record_shown(items_by_topic.get(topic, ())),
+            changes.items(), lambda each: self._bridge.feed.record_shown(markers.get(each, ()))
         )
         for topic, payload in changes.items():
             if payload or topic.startswith("nodes/"):

@@ -26,6 +26,7 @@ logger = logging.getLogger(__name__)
 class Dismissal(msgspec.Struct, forbid_unknown_fields=True):
     name: str
     version: Version | None = None
+    call_id: str | None = None
 
 
 class RequestReceiver:
@@ -109,7 +110,7 @@ class RequestReceiver:
             return
         try:
             dismissal = _parse_dismissal(publication.payload)
-            self._bridge.dismiss_last_known(dismissal.name, dismissal.version)
+            self._bridge.dismiss_last_known(dismissal.name, dismissal.version, dismissal.call_id)
         except InputError as error:
             logger.warning("Refused a dismissal: %s", error)
 

@@ -23,16 +23,10 @@ def encode_item(item: Item) -> dict[str, bytes]:
                 for name, payload in (payloads | {"state": item.state.encode()}).items()
             }
         case Alert():
-            cell = {
-                "value": {"active": True, "text": item.text},
-                "version": item.version,
-                "written_at": item.written_at,
-                "is_last_known": item.is_last_known,
-                # The position's own topic is clear then.
-                "last_position": item.position if item.is_last_known else None,
-            }
-            payload = _encode_value(cell if item.is_active else None)
-            return {_get_node_topic(item.name, "emergency"): payload}
+            call = {"call_id": item.call_id, "text": item.text, "active": item.is_set}
+            payload = _encode_value(None if item.is_set and item.is_dismissed else call)
+            topic = _get_node_topic(item.name, f"calls/{item.call_id}")
+            return {topic: payload} if item.call_id else {}
         case Marker(logged=logged):
             cell = {
                 "value": logged.place,
@@ -49,6 +43,19 @@ def encode_item(item: Item) -> dict[str, bytes]:
             fields = msgspec.structs.asdict(item.action) if item.action else {}
             return {f"sent/{item.reply_to[0]}": _encode_value(result | fields)}
     return {}
+
+
+def encode_emergency(node_name: str, alert: Alert | None) -> tuple[str, bytes]:
+    """Return the radio's topic, with `alert` as its active call."""
+    cell = alert and {
+        "value": {"active": True, "text": alert.text, "call_id": alert.call_id},
+        "version": alert.version,
+        "written_at": alert.written_at,
+        "is_last_known": alert.is_last_known,
+        # The position's own topic is clear then.
+        "last_position": alert.position if alert.is_last_known else None,
+    }
+    return _get_node_topic(node_name, "emergency"), _encode_value(cell)
 
 
 def _get_node_topic(node_name: str, level: str) -> str:

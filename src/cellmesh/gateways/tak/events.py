@@ -114,14 +114,30 @@ class EventEncoder:
             stale_interval_s=STALE_INTERVAL_S if is_current else 0,
         )
 
-    def encode_alert(self, alert: Alert) -> bytes:
+    def encode_alert(self, alert: Alert, is_new: bool) -> bytes:
+        """A new call is raised even if it has ended. A chat keeps the text of an ended one."""
+        uid = f"{self._get_radio_uid(alert.address)}-9-1-1"
+        uid += "" if alert.is_converted else f"-{alert.call_id}"
+        if alert.is_active:
+            return self._encode_call(alert, uid)
+        cancellation = _create_element("emergency", alert.name, cancel="true")
+        events = [
+            self._encode_call(alert, uid) if is_new and not alert.is_converted else b"",
+            _encode_event(uid, CANCEL_TYPE, alert.position, cancellation),
+        ]
+        if alert.ended_at:
+            quote = f' "{alert.text}"' if alert.text else ""
+            text = f"The EMERGENCY call{quote} of {alert.name} has ended"
+            text += ", and it has made another." if alert.is_replaced else "."
+            events.append(self._encode_chat(f"{uid}/end", text, sent_at=alert.ended_at))
+        return b"".join(events)
+
+    def _encode_call(self, alert: Alert, uid: str) -> bytes:
         radio_uid = self._get_radio_uid(alert.address)
-        uid = f"{radio_uid}-9-1-1"
-        if not alert.is_active:
-            cancellation = _create_element("emergency", alert.name, cancel="true")
-            return _encode_event(uid, CANCEL_TYPE, alert.position, cancellation)
         remarks = f"Raised: {_describe_write_time(alert)}."
-        remarks += " The radio is not in contact." if alert.is_last_known else ""
+        remarks += (
+            " The radio is not in contact." if alert.is_set and not alert.is_in_contact else ""
+        )
         remarks += "" if alert.position else " Its position is unknown."
         return _encode_event(
             uid,

@@ -94,6 +94,8 @@ class TakSession:
                 self._wake_event.set()
         elif is_map_item(event):
             self._markers.record_event(event)
+        if self._receiver.is_live:
+            self._connection.write_event(self._markers.encode_correction(event))
         self._receiver.handle_event(event, self._connection.write_event)
 
     async def _send_changes(self, outage_log: OutageLog) -> None:
@@ -174,7 +176,7 @@ class TakSession:
             case Marker():
                 return self._markers.encode_marker(item)
             case Alert():
-                return self._encoder.encode_alert(item)
+                return self._encoder.encode_alert(item, is_new=not self._feed.is_shown(item))
             case Entry():
                 return self._encoder.encode_entry(item)
             case Request():

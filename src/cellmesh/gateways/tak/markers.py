@@ -7,8 +7,20 @@ from lxml.etree import _Element as Element
 
 from cellmesh.gateways.bridge.bridge import Bridge
 from cellmesh.gateways.bridge.items import Marker, PlaceImport, PlaceWrite
-from cellmesh.gateways.tak.events import LONG_STALE_INTERVAL_S, REFRESH_INTERVAL_S, EventEncoder
-from cellmesh.gateways.tak.parsing import get_timestamp, parse_place
+from cellmesh.gateways.tak.events import (
+    DELETION_TYPE,
+    LONG_STALE_INTERVAL_S,
+    REFRESH_INTERVAL_S,
+    UID_PREFIX,
+    EventEncoder,
+)
+from cellmesh.gateways.tak.parsing import (
+    get_detail,
+    get_timestamp,
+    is_echo,
+    is_map_item,
+    parse_place,
+)
 from cellmesh.protocol.places import quantize_points
 
 
@@ -51,6 +63,25 @@ class ServerMarkers:
         self._stored_markers.pop(uid, None)
         tombstone = self._encoder.encode_tombstone(marker, uid) if stored else b""
         return tombstone + self._encoder.encode_deletion(marker, uid)
+
+    def encode_correction(self, event: Element) -> bytes:
+        """If a user has changed or deleted a place of the mesh, undo that, and say why."""
+        uid = event.get("uid", "")
+        if event.get("type") == DELETION_TYPE and not uid.startswith(UID_PREFIX):
+            is_change = event.find("detail/__forcedelete") is not None
+            uid = get_detail(event, "link", "uid")
+        else:
+            is_change = is_map_item(event) and not is_echo(event)
+        if not (is_change and uid.startswith(UID_PREFIX)):
+            return b""
+        for marker in self._bridge.feed.list_items(Marker):
+            if self._encoder.get_marker_uid(marker) == uid:
+                name, owner = marker.logged.place.name, marker.logged.owner
+                text = f'Not sent: a change of the place "{name}", which only {owner} can change.'
+                # The event names the marker's creator, not its editor, so all users are told.
+                notice = self._encoder.encode_notice(f"{uid}/{event.get('time')}", text, ("", ""))
+                return self.encode_marker(marker) + notice
+        return b""
 
 
 def _is_same_place(first: PlaceWrite, second: PlaceWrite) -> bool:
