@@ -23,8 +23,8 @@ once another radio holds it. Chat receipts (`b-t-f-d`) were left out, because an
   only the gateway's node is a contact, and radios are markers.
 - A cell has one writer, so TAK users cannot become radios. One may supply the node's position, and their alerts become urgent messages.
 - `stale` follows the node's evidence, not the fix: a radio that stands still has an old fix. `start` and the remarks have the fix time.
-- A place from TAK is not sent back, or its author would see it twice. taky repeats stored markers at each connection, deleted
-  ones too, so the gateway keeps each marker's last event time.
+- A place from TAK was at first not sent back, or its author would see it twice; it [now keeps its UID](bug-tak-places-diverge.md). taky repeats
+  stored markers at each connection, deleted ones too, so the gateway remembers each marker's events.
 
 ## Mistakes
 

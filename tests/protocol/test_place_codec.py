@@ -38,7 +38,8 @@ def test_polygon_across_longitude_180_round_trips_and_stays_short(network):
     def encode_polygon(longitudes):
         place = POINT._replace(points=tuple(enumerate(longitudes, 1)))
         cell = Cell(3, 16, 0, pack_place(place))
-        assert decode_record(network, data := encode_record(network, cell)) == cell
+        data = encode_record(network, cell)
+        assert decode_record(network, data) == cell
         return data
 
     crossing = encode_polygon([17_999_990, -17_999_990, 18_000_000, -18_000_000] * 6)

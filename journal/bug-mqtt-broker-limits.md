@@ -1,0 +1,10 @@
+# The MQTT gateway never stayed online with some brokers
+
+- **Found by:** a model tester, from the MQTT 5 specification and brokers' defaults.
+- **Symptom:** A broker with a Receive Maximum of 10 disconnected it at each start. With read-only access to `send/#`, one retained request
+  made it reconnect every second.
+- **Cause:** paho ignores that limit. Clearing `send/ID` was required, and any refusal ended the connection.
+- **Fix:** The gateway keeps its own window. A request that it may not clear is remembered, so that its repeats stay harmless. A refusal's
+  log line names the topic.
+- **Also:** SIGTERM during paho's thread start ended in a traceback, which made `test_tls_and_password` fail once.
+- **Test:** `test_receive_maximum_is_respected`, `test_request_topic_may_be_read_only`.
