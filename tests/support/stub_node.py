@@ -13,6 +13,7 @@ from cellmesh.client import requests
 from cellmesh.client.directory import FORMAT_VERSION, DataDirectory, Manifest
 from cellmesh.client.model import (
     API_VERSION,
+    Call,
     Cell,
     Confirmation,
     Emergency,
@@ -45,8 +46,12 @@ def create_view(address, name, *, position=(39.4, -121.0), fix_age_s=20, sequenc
 
 
 def add_emergency(view, sequence, text, active=True):
-    cell = Cell(Emergency(active, text), Version(1, 7, sequence), 30)
-    return msgspec.structs.replace(view, emergency=cell)
+    """Raise a call that replaces those of `view`, or clear its last one."""
+    calls = [msgspec.structs.replace(call, active=False) for call in view.calls]
+    calls += [Call(f"7-{sequence}", text, True)] * active
+    call_id = calls[-1].call_id if calls else None
+    cell = Cell(Emergency(active, text, call_id), Version(1, 7, sequence), 30)
+    return msgspec.structs.replace(view, emergency=cell, calls=tuple(calls))
 
 
 def remove_cells(view, state, last_heard_s):
@@ -73,6 +78,7 @@ class StubNode:
         self.inbox = []
         self.sent_messages = []
         self.max_urgent_count = math.inf
+        self.handle_request = lambda request: None  # It may raise `InputError` as the refusal.
         self.handle_list_request = lambda: None  # Runs before the response is sent.
         self._lock = threading.RLock()
         self._connections = []
@@ -170,14 +176,15 @@ class StubNode:
                 with self._lock:
                     try:
                         response = {"result": self._get_result(request)}
-                    except InputError:
-                        response = {"error": requests.Error("refused", f"no record: {request}")}
+                    except InputError as error:
+                        response = {"error": requests.Error("refused", f"{error}: {request}")}
                     self._send_lines(connection, response)
                     if isinstance(request, requests.Subscribe) and "error" not in response:
                         self._topics_by_subscriber[connection] = request.topics
                         self._send_lines(connection, *self.inbox[request.after_cursor :])
 
     def _get_result(self, request):
+        self.handle_request(request)
         match request:
             case requests.GetInfo():
                 view = self.views[0]
