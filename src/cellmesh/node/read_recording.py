@@ -4,6 +4,7 @@ from cellmesh.analysis.history.recorder import NodeRecorder
 from cellmesh.protocol.effects import Effects
 from cellmesh.protocol.interface import MeshNode
 from cellmesh.protocol.provisioning import Provisioning
+from cellmesh.protocol.values import CellKind
 
 SAMPLE_INTERVAL_US = 180_000_000
 
@@ -26,7 +27,10 @@ class ReadRecorder:
         for view in self._node.list_owners(0):
             if (address := view.member.address) != self._address:
                 self._record_identity(time_us, 0, address)
-                copies += [each.copy for each in (*view.cells.values(), *view.last_known.values())]
+                cells = {**view.cells, **view.last_known}
+                if view.withheld_clear:
+                    cells[CellKind.EMERGENCY] = view.withheld_clear
+                copies += [each.copy for each in cells.values()]
         if copies:
             self._recorder.record_held_copies(time_us, copies)
 

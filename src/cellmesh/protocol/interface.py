@@ -49,6 +49,8 @@ class OwnerView:
     is_revoked: bool = False
     calls: tuple[CallValue, ...] = ()  # All that the node holds, readable or not, oldest first.
     omitted_call_count: int = 0  # At least so many ended calls are older.
+    # The held emergency cell, if it is cleared although an active call is listed in its stead.
+    withheld_clear: CellView | None = None
 
 
 class ConfirmationView(NamedTuple):

@@ -126,7 +126,9 @@ class CallLogs:
         cell = Cell(owner, EMERGENCY, present.stamp, pack_call(present.call))
         cell_view = CellView(create_copy(self._context.network, cell), None)
         cells = {kind: each for kind, each in view.cells.items() if kind != EMERGENCY}
-        return replace(view, cells=cells, last_known={**view.last_known, EMERGENCY: cell_view})
+        clear = view.cells.get(EMERGENCY) or view.last_known.get(EMERGENCY)
+        last_known = {**view.last_known, EMERGENCY: cell_view}
+        return replace(view, cells=cells, last_known=last_known, withheld_clear=clear)
 
     def list_pending_cells(self) -> list[Cell]:
         log = self._store.cells[CALL_LOG][self._address]
