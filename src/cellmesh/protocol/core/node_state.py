@@ -30,7 +30,7 @@ from cellmesh.protocol.core.gaps import GapPolicy, MissingMessages
 from cellmesh.protocol.core.grid import get_cell_size_m, is_within_tolerance, quantize_position
 from cellmesh.protocol.core.inbox import Inbox
 from cellmesh.protocol.core.outbox import Outbox
-from cellmesh.protocol.core.overwrites import list_overwrite_receipts
+from cellmesh.protocol.core.overwrites import list_cell_receipts
 from cellmesh.protocol.core.owner import Owner
 from cellmesh.protocol.core.presence import Presence, view_cell
 from cellmesh.protocol.core.records import (
@@ -53,6 +53,7 @@ from cellmesh.protocol.core.records import (
     Record,
     create_copy,
     is_newer_cell,
+    is_urgent,
 )
 from cellmesh.protocol.core.roster import Roster
 from cellmesh.protocol.core.rows import TICK_US, Form, Row
@@ -130,11 +131,16 @@ class NodeState:
         return self._owner.has_lost_disk
 
     @property
+    def has_pending_call(self) -> bool:
+        """Whether an own call for help is not acknowledged. A walk-in's waits for its identity."""
+        records = (self.unacknowledged, self._copied_messages, self._owner.copied_cells)
+        return any(is_urgent(record) for each in records for record in each.values())
+
+    @property
     def next_review_us(self) -> int:
         return min(
             self.presence.next_review_us,
             self._gaps.next_review_us,
-            *self._owner.withheld_until_us.values(),
         )
 
     def is_live(self, address: int) -> bool:
@@ -236,9 +242,8 @@ class NodeState:
             kind: view_cell(context, self.store, context.address, kind, now_us)
             for kind in self.store.list_client_kinds(context.address)
         }
-        withheld = self._owner.withheld_until_us
-        cells = {kind: view for kind, view in views.items() if view and kind not in withheld}
-        last_known = {kind: view for kind, view in views.items() if view and kind in withheld}
+        cells = {k: view for k, view in views.items() if view and self._owner.is_readable(k)}
+        last_known = {kind: view for kind, view in views.items() if view and kind not in cells}
         name = self.directory.get_roster_name(context.address)
         return OwnerView(
             member,
@@ -253,7 +258,6 @@ class NodeState:
     def review_timeouts(self, now_us: int) -> None:
         """Call this at `next_review_us`."""
         self.presence.review_owners(now_us)
-        self._owner.release_cells(now_us)
         # A radio's first fix, which is due within a tick, cancels the notice at no cost.
         if (
             now_us > TICK_US
@@ -270,6 +274,8 @@ class NodeState:
         """Take another node's clock, or None if none is heard; return the size of the jump."""
         clock, was_set = self.clock, self.clock.is_set
         jump_us = clock.advance_to(clock.choose_time(mesh_us, now_us), now_us)
+        if not was_set and (mesh_us is not None or clock.boot_wall_us is not None):
+            self.presence.note_downtime(jump_us)
         if not was_set or jump_us > WALL_MARGIN_US:
             self.presence.jumped_us = now_us if was_set else DISTANT_PAST_US
             self.presence.lagging_offset_us = clock.offset_us - jump_us
@@ -372,7 +378,7 @@ class NodeState:
     def list_attachments(self, record: Record) -> tuple[Record, ...]:
         """Return what a node must get together with `record`, and merge before it."""
         if isinstance(record, Cell):
-            return list_overwrite_receipts(self.store, record.owner, record.kind)
+            return list_cell_receipts(self.store, record)
         return () if isinstance(record, Receipt) else list_message_attachments(self.store, record)
 
     def list_missing_messages(self, sender: int, needs_all: bool) -> list[MissingMessages]:
