@@ -105,6 +105,12 @@ def report_outcomes(
     help="Add urgent messages, confirmed orders, emergencies and places.",
 )
 @click.option("--roster", "has_roster_changes", is_flag=True, help="Add roster changes.")
+@click.option(
+    "--season",
+    "is_season",
+    is_flag=True,
+    help="Add full rings, old backups, late walk-ins, nights off, clock leads and duty limits.",
+)
 @click.option("--reduce", "should_reduce", is_flag=True, help="Minimize each failure's faults.")
 @click.option("--faults", metavar="N,N|none", help="For one seed: apply only these faults.")
 @click.option(
@@ -124,6 +130,7 @@ def soak_command(
     max_failure_count: int,
     is_fire_day: bool,
     has_roster_changes: bool,
+    is_season: bool,
     should_reduce: bool,
     faults: str | None,
     output_directory: Path | None,
@@ -143,14 +150,12 @@ def soak_command(
     first_seed = 1 if seed is None else seed
     if seed_count > 1 and (faults is not None or output_directory is not None):
         raise InputError("--faults and --output need a single --seed")
-    fault_numbers = None
+    fault_numbers, additions = None, (is_fire_day, has_roster_changes, is_season)
     if faults is not None:
-        case = CaseKey(first_seed, None, None, is_fire_day, has_roster_changes).create_case()
+        case = CaseKey(first_seed, None, None, *additions).create_case()
         fault_numbers = parse_fault_numbers(faults, len(case.faults))
     seeds = itertools.islice(iterate_seeds(first_seed, sizes), seed_count)
-    keys = (
-        CaseKey(each, protocol, fault_numbers, is_fire_day, has_roster_changes) for each in seeds
-    )
+    keys = (CaseKey(each, protocol, fault_numbers, *additions) for each in seeds)
     if output_directory is not None:
         if scheduler is not None:
             raise InputError("--output keeps a run of this machine, so it excludes --scheduler")

@@ -12,7 +12,14 @@ from cellmesh.scenario import limits
 from cellmesh.scenario.generator import GeneratorSettings, Shape, generate_scenario
 from cellmesh.scenario.model import Node, NodeKind, Scenario
 from cellmesh.simulation.provisioning import create_rng
-from cellmesh.soak import fire_day, frame_faults, network_faults, node_faults, roster_changes
+from cellmesh.soak import (
+    fire_day,
+    frame_faults,
+    network_faults,
+    node_faults,
+    roster_changes,
+    season,
+)
 from cellmesh.soak.context import ScriptFactory, draw_log_uniform
 
 PROTOCOL = "cells"
@@ -57,7 +64,10 @@ FIRE_DAY_SCRIPTS: dict[str, ScriptFactory] = {
     script.__name__: script for script in (fire_day.write_emergencies, fire_day.write_places)
 }
 ROSTER_SCRIPTS = {"change_roster": roster_changes.change_roster}
-ALL_SCRIPTS = FAULT_SCRIPTS | DIRECTED_SCRIPTS | FIRE_DAY_SCRIPTS | ROSTER_SCRIPTS
+SEASON_SCRIPTS: dict[str, ScriptFactory] = {
+    script.__name__: script for script in (*season.DRAWN_SCRIPTS, season.switch_off_for_night)
+}
+ALL_SCRIPTS = FAULT_SCRIPTS | DIRECTED_SCRIPTS | FIRE_DAY_SCRIPTS | ROSTER_SCRIPTS | SEASON_SCRIPTS
 DIRECTED_FAULT_PROBABILITY = 0.1
 
 
@@ -177,6 +187,25 @@ def add_fire_day(case: SoakCase) -> SoakCase:
 def add_roster_changes(case: SoakCase) -> SoakCase:
     fault = Fault(len(case.faults) + 1, roster_changes.change_roster.__name__, 0)
     return replace(case, faults=(*case.faults, fault))
+
+
+def add_season(case: SoakCase) -> SoakCase:
+    """The added scripts start during the other faults, or soon after. A night follows them."""
+    rng, night_s = create_rng(case.seed, "soak", "season"), 0
+    starts = [
+        (round(rng.uniform(60, case.fault_end_s + 300), 3), script.__name__)
+        for script in rng.sample(season.DRAWN_SCRIPTS, rng.randint(1, 3))
+    ]
+    if rng.random() < season.NIGHT_PROBABILITY:
+        night_s = round(draw_log_uniform(rng, *season.NIGHT_RANGE_S))
+        start_s = case.fault_end_s + season.ADDED_DURATION_S * 0.6
+        starts.append((start_s, season.switch_off_for_night.__name__))
+    faults = (
+        Fault(number, name, start_s)
+        for number, (start_s, name) in enumerate(sorted(starts), len(case.faults) + 1)
+    )
+    scenario = season.extend_scenario(rng, case.scenario, night_s)
+    return replace(case, scenario=scenario, faults=(*case.faults, *faults))
 
 
 def create_case(seed: int) -> SoakCase:

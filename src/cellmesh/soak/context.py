@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Iterator
 from cellmesh.node.host import HostState, NodeUnavailableError
 from cellmesh.node.writes import CellWrite
 from cellmesh.protocol.values import MessageId, WriteRefusedError
-from cellmesh.scenario.model import Action
+from cellmesh.scenario.model import ROSTER_ACTIONS, Action
 from cellmesh.simulation.stepping import Simulation
 from cellmesh.soak.findings import Finding
 
@@ -29,7 +29,9 @@ class FaultContext:
         self.trace: list[str] = []
         self.step_label = ""  # Names the running script in the trace.
         self.has_injected_frames = False
+        self.has_roster_changes = False
         self.destroyed_nodes: set[int] = set()  # These never start again.
+        self.nodes_with_clock_fault: set[int] = set()
         self._fault_end_s = fault_end_s
         self._blocked_links: set[tuple[int, int]] = set()
 
@@ -65,6 +67,9 @@ class FaultContext:
             return
         if action in (Action.PAUSE, Action.SHUTDOWN) and not all(map(self.is_running, nodes)):
             return
+        self.has_roster_changes |= action in ROSTER_ACTIONS
+        if action in (Action.CLOCK_STEP, Action.CLOCK_UNSET):
+            self.nodes_with_clock_fault.update(nodes)
         self.log_step(action if value is None else f"{action} {value!r}", nodes)
         self.simulation.apply_action(action, nodes, value)
 

@@ -20,7 +20,7 @@ from cellmesh.soak.convergence import check_convergence
 from cellmesh.soak.findings import Finding
 from cellmesh.soak.fire_day import check_confirmations
 from cellmesh.soak.injection_check import check_injected_frames
-from cellmesh.soak.roster_changes import change_roster, check_roster_convergence
+from cellmesh.soak.roster_changes import check_roster_convergence
 
 LATE_PARTITION_DELAY_S = 100  # From the end of the faults.
 EXTENSION_S = 1500  # More quiet after the end of a case, in which a stall reaches its limit.
@@ -114,7 +114,7 @@ def run_case(
         findings += check_convergence(result, radio, output_directory)
         if any(message.flags for message in case.scenario.messages):
             findings += check_confirmations(Run(History(output_directory)))
-        if any(fault.name == change_roster.__name__ for fault in case.faults):
+        if context.has_roster_changes:
             findings += check_roster_convergence(Run(History(output_directory)))
     except Exception as error:
         findings.append(describe_exception(error))

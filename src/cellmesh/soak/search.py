@@ -10,7 +10,7 @@ from pathlib import Path
 from types import FrameType
 
 from cellmesh.node.protocols import DEFAULT_PROTOCOL
-from cellmesh.soak.case import SoakCase, add_fire_day, add_roster_changes, create_case
+from cellmesh.soak.case import SoakCase, add_fire_day, add_roster_changes, add_season, create_case
 from cellmesh.soak.execution import run_case
 from cellmesh.soak.findings import Finding
 from cellmesh.sweep.executor import Executor
@@ -28,6 +28,7 @@ class CaseKey:
     fault_numbers: tuple[int, ...] | None = None  # None: all.
     is_fire_day: bool = False
     has_roster_changes: bool = False
+    is_season: bool = False
 
     def create_case(self) -> SoakCase:
         case = create_case(self.seed)
@@ -35,13 +36,15 @@ class CaseKey:
             case = add_fire_day(case)
         if self.has_roster_changes:
             case = add_roster_changes(case)
+        if self.is_season:
+            case = add_season(case)
         numbers = self.fault_numbers
         faults = (fault for fault in case.faults if numbers is None or fault.number in numbers)
         return replace(case, protocol=self.protocol or case.protocol, faults=tuple(faults))
 
     def format_replay_command(self) -> str:
         command = f"cellmesh soak --seed {self.seed}" + " --fire-day" * self.is_fire_day
-        command += " --roster" * self.has_roster_changes
+        command += " --roster" * self.has_roster_changes + " --season" * self.is_season
         if self.protocol is not None:
             command += f" --protocol {self.protocol}"
         if self.fault_numbers is not None:
