@@ -11,11 +11,25 @@ class PlantedBug(NamedTuple):
     # (path, original, replacement) of a second check that would hide the defect.
     second_edit: tuple[str, str, str] | None = None
     only_delays: bool = False  # A missed convergence limit counts as finding it.
+    soak_options: tuple[str, ...] = ()  # Those that add the load which the defect concerns.
 
     @property
     def edits(self) -> list[tuple[str, str, str]]:
         first_edit = (self.path, self.original, self.replacement)
         return [first_edit] if self.second_edit is None else [first_edit, self.second_edit]
+
+
+def wrap_method(name: str, body: str) -> tuple[str, str]:
+    """Return an edit that needs only the method's name. `body` can call it as `_original_NAME`."""
+    wrapper = f"def {name}(self, *arguments):\n        {body}\n\n"
+    return f"def {name}(", f"{wrapper}    def _original_{name}("
+
+
+def overwrite_field(class_name: str, field_name: str, value: str) -> tuple[str, str]:
+    """Return an edit that gives a field of a frozen dataclass a constant value."""
+    header = f"class {class_name}:\n"
+    assignment = f"object.__setattr__(self, {field_name!r}, {value})"
+    return header, f"{header}    def __post_init__(self):\n        {assignment}\n\n"
 
 
 PLANTED_BUGS = (
@@ -173,5 +187,44 @@ PLANTED_BUGS = (
         "differences.append(Difference(start, end, digest))",
         "pass",
         only_delays=True,
+    ),
+    PlantedBug(
+        "ignore shutdown notices",
+        "core/node_state.py",
+        *wrap_method(
+            "merge_record",
+            "return arguments[0].key[1:] != (END,) and self._original_merge_record(*arguments)",
+        ),
+    ),
+    PlantedBug(
+        "never sync another owner's status",
+        "core/store.py",
+        *wrap_method(
+            "store_cell",
+            "arguments[0].kind == TEXT_KINDS[1] or self._original_store_cell(*arguments)",
+        ),
+    ),
+    PlantedBug(
+        "drop the urgent flag",
+        "effects.py",
+        *overwrite_field("MessageDelivered", "is_urgent", "False"),
+        soak_options=("--fire-day",),
+    ),
+    PlantedBug(
+        "drop the position of an urgent message",
+        "effects.py",
+        *overwrite_field("MessageDelivered", "position", "None"),
+        soak_options=("--fire-day",),
+    ),
+    PlantedBug(
+        "give every cell an age of 0",
+        "interface.py",
+        *overwrite_field("CellView", "value_age_us", "0"),
+    ),
+    PlantedBug(
+        "retain no message that leaves the ring",
+        "core/store.py",
+        *wrap_method("may_retain", "return False"),
+        soak_options=("--season",),
     ),
 )

@@ -57,9 +57,9 @@ The kinds of safety violation:
 - `false_gap_notice`: Its range has a delivered message, or ends above the session's last number.
 - `avoidable_gap_notice`: The missed message was within the ring and held by a connected node. So
   was the identity of its sender, if it is a walk-in's direct message.
-- `gone_while_connected`: An owner stayed gone after the reader accepted a frame from it, or through
-  8 connected minutes. Or it was reported gone although several connections within the last 14.5
-  minutes add up to 8.
+- `gone_while_connected`: An owner stayed gone after the reader accepted two frames from it, or
+  through 8 connected minutes. Or it was reported gone although several connections within the last
+  14.5 minutes add up to 8.
 - `unsigned_roster_change`: A node has a change that the administrator did not make.
 - `revoked_radio_accepted`: A node accepted a frame, message or cell of a radio after it had the
   revocation.

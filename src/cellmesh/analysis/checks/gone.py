@@ -213,12 +213,14 @@ class GoneChecker:
             [run.lifecycle.find_earliest_input_us(reader, each) for each in ends_us.tolist()],
             np.int64,
         )
-        accepted_us = self._recently_accepted.find_last_starts(
-            self._get_pairs(reader, owners), inputs_us
-        )
+        # A single frame may have served only to set the reader's clock, so this is the one before.
+        pairs = self._get_pairs(reader, owners)
+        last_us = self._recently_accepted.find_last_starts(pairs, inputs_us)
+        accepted_us = self._recently_accepted.find_last_starts(pairs, (last_us - 1).clip(0))
         boots_us = run.lifecycle.running.find_starts(owners, accepted_us.clip(0))
         is_heard = (accepted_us > starts_us) & (boots_us >= 0)
         is_heard &= accepted_us >= boots_us + SHUTDOWN_NOTICE_US
+        is_heard &= last_us < run.lifecycle.running.find_ends(owners, accepted_us.clip(0))
         longest_us = run.outages.measure_overlaps_us(connected, owners, starts_us, ends_us)[1]
         for index in np.flatnonzero(is_heard | (longest_us >= SUFFICIENT_CONNECTION_US)).tolist():
             owner, start_us, end_us = (int(each[index]) for each in (owners, starts_us, ends_us))
@@ -226,7 +228,7 @@ class GoneChecker:
                 continue
             cause = "it was connected for 8 minutes"
             if is_heard[index]:
-                cause = f"the reader accepted a frame from it at {format_time(accepted_us[index])}"
+                cause = f"the reader accepted frames from it from {format_time(accepted_us[index])}"
             detail = f"is gone from {format_time(start_us)} until now, although {cause}"
             log.add(end_us, ViolationKind.GONE_WHILE_CONNECTED, reader, owner, detail)
 
