@@ -314,3 +314,36 @@ def test_age_of_a_cell_counts_from_its_write(history, age_s, is_understated, is_
     history.record(1, 1010, "cell_read", copy, age_us, is_last_known)
     expected = {"versions": ["cell_age_understated"]} if is_understated else {}
     assert history.list_broken_promises() == expected
+
+
+@pytest.mark.parametrize(("value", "is_merged"), [("+1 trapped", True), ("+2 trapped", False)])
+def test_each_call_for_help_is_a_write_of_its_own(history, value, is_merged):
+    history.write(0, 10, "+1 trapped", EMERGENCY)
+    history.write(0, 20, value, EMERGENCY)
+    assert history.list_broken_promises() == ({"versions": ["call_merged"]} if is_merged else {})
+
+
+@pytest.mark.parametrize("identified_s", [11, 13, None])
+def test_call_of_a_walk_in_is_acknowledged_only_once_it_can_be_shown(history, identified_s):
+    history.remove_from_roster(0)
+    copy = history.write(0, 10, "+1 trapped", EMERGENCY)
+    history.record(1, 11, "held_copies", [copy])
+    if identified_s:
+        history.record(1, identified_s, "identity", 0)
+    history.record(0, 12, "cell_acknowledgement", copy)
+    expected = {} if identified_s == 11 else {"durability": ["acknowledged_call_invisible"]}
+    assert history.list_broken_promises() == expected
+
+
+@pytest.mark.parametrize(
+    ("case", "is_wrong"), [("current", True), ("last known", False), ("last write", False)]
+)
+def test_owner_must_not_read_an_adopted_guess_as_current(history, case, is_wrong):
+    earlier = history.write(0, 10, "all clear")
+    if case != "last write":
+        history.write(0, 15, "need help")
+    history.restart(0, 20, "wipe")
+    history.store_copy(30, earlier, earlier)
+    history.record(0, 200, "cell_read", earlier, None, case == "last known")
+    expected = {"versions": ["guess_shown_as_current"]} if is_wrong else {}
+    assert history.list_broken_promises() == expected

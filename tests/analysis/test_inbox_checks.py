@@ -1,7 +1,5 @@
 """Each message for a reader has an outcome on each of its disks. Node 0 sends and 1 reads."""
 
-from dataclasses import replace
-
 import pytest
 
 from cellmesh.analysis.history.schema import POSITION
@@ -17,11 +15,6 @@ def send_through_holder(history, time_s=10, recipient="node-1"):
     history.hold(2, time_s + 1, message)
     history.acknowledge(time_s + 2, message)
     return message
-
-
-def make_sender_a_walk_in(history):
-    sender, *others = history.scenario.nodes
-    history.scenario = replace(history.scenario, nodes=(replace(sender, on_roster=False), *others))
 
 
 @pytest.mark.parametrize("wipe_s", [15, 25])
@@ -191,7 +184,7 @@ def test_held_message_is_due_once_its_reader_joins_the_channel(history, is_deliv
 def test_direct_message_of_a_walk_in_is_readable_only_with_its_identity(
     history, identified_node, expected
 ):
-    make_sender_a_walk_in(history)
+    history.remove_from_roster(0)
     message = history.send(0, 10, "node-1")
     history.hold(1, 11, message)
     history.apply(0, 12, "crash")
@@ -236,3 +229,13 @@ def test_protocol_without_flags_delivers_none(history):
     history.record(0, 10, "ignored_flags")
     history.deliver(1, 12, message)
     assert history.list_broken_promises() == {}
+
+
+@pytest.mark.parametrize("is_noticed", [False, True])
+def test_held_message_of_a_revoked_sender_needs_a_gap_notice(history, is_noticed):
+    history.hold(1, 11, message := send_through_holder(history))
+    history.record(2, 30, "roster_write", 0, True, None)
+    history.record(1, 31, "roster_change", 0, 1, None)
+    if is_noticed:
+        history.notice_gap(1, 31, message)
+    assert history.list_broken_promises() == ({} if is_noticed else WITHHELD)

@@ -1,6 +1,7 @@
 """Writes histories by hand, without a protocol. Times are seconds and may come in any order."""
 
 import csv
+from dataclasses import replace
 from operator import itemgetter
 
 from cellmesh.analysis.checker import check_run
@@ -35,6 +36,11 @@ class HistoryBuilder:
         self.has_opaque_versions = False  # Then a version's fields name no session, and decrease.
         self._counter = 0
         self._contents = {}  # message -> (recipient, text)
+
+    def remove_from_roster(self, node):
+        nodes = list(self.scenario.nodes)
+        nodes[node] = replace(nodes[node], on_roster=False)
+        self.scenario = replace(self.scenario, nodes=tuple(nodes))
 
     def record(self, node, time_s, name, *arguments):
         self.node_calls[node].append((time_s, name, arguments))

@@ -118,9 +118,13 @@ PLANTED_BUGS = (
     PlantedBug(
         "keep an end in force after its owner's next boot",
         "core/presence.py",
-        "return end if self.heard_us[address] <=",
-        "return end if True or self.heard_us[address] <=",
-        only_delays=True,  # The owner's next write ends its effect.
+        *wrap_method(
+            "_get_end",
+            "return self.__dict__.setdefault('_kept', {}).get(arguments) "
+            "or self._kept.update({arguments: self._original__get_end(*arguments)}) "
+            "or self._kept[arguments]",
+        ),
+        soak_options=("--season",),
     ),
     PlantedBug(
         "never report an owner gone that is catching up",
@@ -190,11 +194,9 @@ PLANTED_BUGS = (
     ),
     PlantedBug(
         "ignore shutdown notices",
-        "core/node_state.py",
-        *wrap_method(
-            "merge_record",
-            "return arguments[0].key[1:] != (END,) and self._original_merge_record(*arguments)",
-        ),
+        "core/presence.py",
+        *wrap_method("_get_end", "return None"),
+        soak_options=("--season",),
     ),
     PlantedBug(
         "never sync another owner's status",

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import numpy as np
 
+from cellmesh.analysis.checks.emergencies import check_emergencies
 from cellmesh.analysis.checks.messages import check_messages
 from cellmesh.analysis.checks.owners import check_owners
 from cellmesh.analysis.checks.reads import check_reads
@@ -147,6 +148,7 @@ def _run_checks(run: Run, totals: ReaderTotals, job_count: int) -> ViolationLog:
     checks = [
         partial(check_owners, run, totals.first_held_us),
         partial(check_messages, run),
+        partial(check_emergencies, run),
         partial(check_reads, run),
         partial(check_roster, run),
         partial(check_stuck_copies, run, totals.outdated_periods, totals.first_held_us),

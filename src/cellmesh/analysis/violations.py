@@ -20,12 +20,16 @@ The kinds of safety violation:
   same disk.
 - `unwritten_value`: An owner stored a value that no client wrote, or that differs from its origin.
 - `write_not_stored`: A write returned a version that is not the current one, or has another value.
+- `call_merged`: A call for help returned the value of an earlier one.
+- `guess_shown_as_current`: An owner read as current a value that it had only adopted after a lost
+  disk, although it had made a later write.
 - `position_out_of_tolerance`: The stored position is farther than `position_tolerance_m` from the
   fix.
 - `ack_without_owner_copy`, `ack_without_second_holder`: At the acknowledgement, the owner had not
   synced the write; or no other node had held the version or synced the message.
 - `acknowledged_write_lost`: An acknowledged version left the owner's disk without a later write.
   Or an acknowledged message within the ring is held nowhere, and a holder evicted it.
+- `acknowledged_call_invisible`: A walk-in's call was acknowledged before another node listed it.
 - `held_copy_lost`: A node held an acknowledged version, and booted from that disk without it.
 - `unacknowledged_message_evicted`: A sender dropped a message before its acknowledgement.
 - `message_expired_early`: A sender was told that a message within the ring had expired.
@@ -50,13 +54,15 @@ The kinds of safety violation:
   number 0 stands for every earlier message that the sender's disk knew at that session's start,
   or whose numbers that session continues.
 - `held_message_withheld`: A reader's disk ends with a message that is for it and readable, but not
-  in its inbox. The inbox has its gap notice or a successor, or has waited for 20 minutes.
+  in its inbox. The inbox has its gap notice or a successor, or has waited for 20 minutes. If the
+  reader has its sender's revocation, the message needs a gap notice instead.
 - `message_stalled`: A message has left its sender, and has no outcome at a reader after 20 minutes
   of connection to a holder, in which no earlier one of that sender arrived. An evicted message
   counts as held if it is its sender's last to that recipient.
 - `false_gap_notice`: Its range has a delivered message, or ends above the session's last number.
 - `avoidable_gap_notice`: The missed message was within the ring and held by a connected node. So
-  was the identity of its sender, if it is a walk-in's direct message.
+  was the identity of its sender, if it is a walk-in's direct message. A reader that has the
+  sender's revocation refuses the message, so its notice is justified.
 - `gone_while_connected`: An owner stayed gone after the reader accepted two frames from it, or
   through 8 connected minutes. Or it was reported gone although several connections within the last
   14.5 minutes add up to 8.
@@ -86,11 +92,14 @@ class ViolationKind(StrEnum):
     EPOCH_NOT_RAISED = "epoch_not_raised"
     UNWRITTEN_VALUE = "unwritten_value"
     WRITE_NOT_STORED = "write_not_stored"
+    CALL_MERGED = "call_merged"
+    GUESS_SHOWN_AS_CURRENT = "guess_shown_as_current"
     POSITION_OUT_OF_TOLERANCE = "position_out_of_tolerance"
     # Acknowledgements.
     ACK_WITHOUT_OWNER_COPY = "ack_without_owner_copy"
     ACK_WITHOUT_SECOND_HOLDER = "ack_without_second_holder"
     ACKNOWLEDGED_WRITE_LOST = "acknowledged_write_lost"
+    ACKNOWLEDGED_CALL_INVISIBLE = "acknowledged_call_invisible"
     HELD_COPY_LOST = "held_copy_lost"
     UNACKNOWLEDGED_MESSAGE_EVICTED = "unacknowledged_message_evicted"
     RECEIPT_WITHOUT_DELIVERY = "receipt_without_delivery"

@@ -6,7 +6,9 @@ import random
 from collections.abc import Callable, Iterable, Iterator
 
 from cellmesh.node.host import HostState, NodeUnavailableError
-from cellmesh.node.writes import CellWrite
+from cellmesh.node.writes import CellWrite, EmergencyWrite
+from cellmesh.protocol.calls import unpack_call
+from cellmesh.protocol.interface import OwnerView
 from cellmesh.protocol.values import MessageId, WriteRefusedError
 from cellmesh.scenario.model import ROSTER_ACTIONS, Action
 from cellmesh.simulation.stepping import Simulation
@@ -31,6 +33,8 @@ class FaultContext:
         self.has_injected_frames = False
         self.has_roster_changes = False
         self.destroyed_nodes: set[int] = set()  # These never start again.
+        self.calls_us: dict[tuple[int, str], int] = {}  # By (owner, call id): when it was stored.
+        self.endable_calls: set[tuple[int, str]] = set()  # The owner listed each at a later write.
         self.nodes_with_clock_fault: set[int] = set()
         self._fault_end_s = fault_end_s
         self._blocked_links: set[tuple[int, int]] = set()
@@ -76,13 +80,33 @@ class FaultContext:
     def write_cell(self, node: int, write: CellWrite) -> None:
         self.log_step(repr(write), [node])
         try:
-            self.simulation.write_cell(node, write)
+            if isinstance(write, EmergencyWrite):
+                self._write_emergency(node, write)
+            else:
+                self.simulation.write_cell(node, write)
         except NodeUnavailableError:
             pass
         except WriteRefusedError:
             view = self.simulation.get_owner(node, node)
             if not (view and view.is_revoked):
                 raise
+
+    def list_owners(self, reader: int) -> list[OwnerView]:
+        """Return no view if the reader is not running."""
+        with contextlib.suppress(NodeUnavailableError):
+            return self.simulation.list_owners(reader) if self.is_running(reader) else []
+        return []
+
+    def _write_emergency(self, node: int, write: EmergencyWrite) -> None:
+        """It reads without waiting for a sync, which would move the write."""
+        simulation = self.simulation
+        if self.is_running(node):
+            now_us = simulation.get_host(node).clock.to_monotonic_us(simulation.now_us)
+            view = simulation.get_node(node).get_owner(now_us, node)
+            self.endable_calls.update((node, call.call_id) for call in (view.calls if view else ()))
+        call = unpack_call(str(simulation.write_cell(node, write).value))
+        if call is not None and call.is_active:
+            self.calls_us[node, call.call_id] = simulation.now_us
 
     def send_message(self, node: int, recipient: str, text: str) -> MessageId | None:
         """Return None if the node is unavailable or its ring is full."""

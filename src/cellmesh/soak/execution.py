@@ -14,6 +14,7 @@ from cellmesh.scenario.model import Action, to_microseconds
 from cellmesh.simulation.provisioning import create_rng
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
+from cellmesh.soak.calls import check_calls, read_calls
 from cellmesh.soak.case import ALL_SCRIPTS, SoakCase
 from cellmesh.soak.context import FaultContext
 from cellmesh.soak.convergence import check_convergence
@@ -24,6 +25,7 @@ from cellmesh.soak.roster_changes import check_roster_convergence
 
 LATE_PARTITION_DELAY_S = 100  # From the end of the faults.
 EXTENSION_S = 1500  # More quiet after the end of a case, in which a stall reaches its limit.
+FINAL_READ_LEAD_S = 10  # Each read before the end may wait for a disk sync.
 TRACE_FILE_NAME = "faults.log"
 ERROR_FILE_NAME = "error.log"
 
@@ -75,11 +77,16 @@ def play_case(
     """Return the checker's result, without the violations that an undetectable replay explains."""
     play_faults(case, context)
     play_recovery(case, context)
-    context.simulation.advance_to(to_microseconds(case.scenario.settings.end_s + extension_s))
+    end_s = case.scenario.settings.end_s + extension_s
+    context.simulation.advance_to(to_microseconds(end_s - FINAL_READ_LEAD_S))
+    call_states = read_calls(context)
+    context.simulation.advance_to(to_microseconds(end_s))
     result = context.simulation.finish()
-    if not context.has_injected_frames:
+    if not (context.has_injected_frames or call_states):
         return result
-    injections = check_injected_frames(Run(History(output_directory)))
+    run = Run(History(output_directory))
+    context.findings += check_calls(context, call_states, run)
+    injections = check_injected_frames(run)
     context.findings += injections.findings
     violations = [each for each in result.violations if not injections.is_replay_effect(each)]
     return replace(result, violations=violations)

@@ -11,6 +11,7 @@ TIMING_KINDS = frozenset(
         "stuck_copy",
         "undelivered_message",
         "unconfirmed_delivery",
+        "call_not_converged",
         "roster_not_converged",
     }
 )

@@ -97,10 +97,7 @@ class _InboxChecker:
     def _is_readable(self, message: Message, reader: int, time_us: int) -> bool:
         """Return whether `message` is for `reader` at `time_us`, which then has the key to it."""
         run = self._run
-        if (
-            reader == message.sender
-            or run.roster.revoked_us.get(message.sender, NEVER_US) <= time_us
-        ):
+        if reader == message.sender:
             return False
         memberships = run.roster.list_memberships(reader, message.recipient, time_us, time_us)
         node = run.history.scenario.nodes[reader]
@@ -114,6 +111,13 @@ class _InboxChecker:
     def _check_held_message(self, message: Message, reader: int, disk: Disk) -> None:
         run, kind = self._run, ViolationKind.HELD_MESSAGE_WITHHELD
         held_us = max(start for start, _ in message.holdings[reader] if start <= disk.end_us)
+        if run.roster.has_revocation(reader, message.sender, disk.end_us - 1):
+            if message not in disk.noticed_us and not run.ledger.was_off_channel(
+                message, reader, disk.end_us
+            ):
+                cause = "of a revoked sender is on the reader's disk, without a gap notice"
+                self._report(disk.end_us, kind, reader, message, cause)
+            return
         boot_us = int(run.lifecycle.running.find_starts(reader, disk.end_us - 1))
         messages = run.ledger.by_sender[message.sender]
         passed_us = min(

@@ -62,9 +62,9 @@ def is_earlier_write_winner(run: Run, rank: int, displaced_rank: int, time_us: i
         run, earlier_rank, later_us
     ):
         return False
-    is_call, is_displaced_call = map(versions.is_active_emergency, (rank, displaced_rank))
+    is_call, is_displaced_call = versions.is_call[versions.version_ids[[rank, displaced_rank]]]
     if is_call != is_displaced_call:
-        return is_call
+        return bool(is_call)
     is_winner = _compare_wall_clocks(run, owner, earlier_us, later_us)
     if is_winner is None:
         return _has_inherited_write(run, owner, earlier_rank, time_us) and not (

@@ -172,7 +172,9 @@ def _find_available_holder(run: Run, message: Message, reader: int, noticed_us: 
     """Return a holder that makes a gap notice avoidable, or None if the notice is justified."""
     if min(message.ring_exit_us, message.delivered_us.get(reader, NEVER_US)) <= noticed_us:
         return None
-    if run.outages.contains_time(noticed_us):
+    if run.outages.contains_time(noticed_us) or run.roster.has_revocation(
+        reader, message.sender, noticed_us
+    ):
         return None
     labels = run.connectivity.get_labels(noticed_us)
     connected: list[int] = np.flatnonzero(

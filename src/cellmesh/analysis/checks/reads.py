@@ -1,4 +1,4 @@
-"""What a client reads besides a value: a cell's age, and a message's flags and position."""
+"""What a client reads besides a value: a cell's age and label, a message's flags and position."""
 
 from functools import cache
 
@@ -16,6 +16,7 @@ from cellmesh.analysis.violations import ViolationKind, ViolationLog, format_tim
 def check_reads(run: Run, log: ViolationLog) -> None:
     if run.history.has_client_reads:
         _check_cell_ages(run, log)
+        _check_own_reads(run, log)
         _check_delivered_flags(run, log)
 
 
@@ -35,6 +36,28 @@ def _check_cell_ages(run: Run, log: ViolationLog) -> None:
         )
         owner = versions.cells[ranks[index]] // KIND_COUNT
         log.add(times_us[index], ViolationKind.CELL_AGE_UNDERSTATED, nodes[index], owner, detail)
+
+
+def _check_own_reads(run: Run, log: ViolationLog) -> None:
+    """A restored owner cannot know that its own disk is old, but knows what it has only adopted."""
+    versions, history = run.versions, run.history
+    rows = history.find_events(EventType.CELL_READ)
+    nodes, version_ids = history.events["node"][rows], history.events["version_id"][rows]
+    has_lost_disk = np.array(list(map(bool, run.disks.loss_times_us)))
+    is_own = (history.versions["owner"][version_ids] == nodes) & has_lost_disk[nodes]
+    reported_ranks = {NULL}
+    for event in history.read_events(rows[is_own]):
+        (rank,) = versions.find_ranks(np.array([event.version_id]), np.array([event.time_us]))
+        write_rank = versions.write_ranks[rank]
+        if rank in reported_ranks or run.disks.is_inherited(
+            event.node, versions.stored_us[write_rank], event.time_us
+        ):
+            continue
+        if (versions.write_ranks[write_rank:rank] > write_rank).any():
+            reported_ranks.add(rank)
+            detail = f"reads the adopted {versions.describe_rank(rank)}, which it has overwritten"
+            kind = ViolationKind.GUESS_SHOWN_AS_CURRENT
+            log.add(event.time_us, kind, event.node, event.node, detail)
 
 
 def _find_position(run: Run, message: Message) -> int:

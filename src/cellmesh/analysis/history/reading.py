@@ -216,7 +216,9 @@ class History:
         return np.flatnonzero(is_selected[self.events["type"]])
 
     def iterate_events(self, *event_types: EventType) -> Iterator[Event]:
-        selected_rows = self.find_events(*event_types)
+        return self.read_events(self.find_events(*event_types))
+
+    def read_events(self, selected_rows: NDArray[np.intp]) -> Iterator[Event]:
         for start in range(0, len(selected_rows), EVENT_BATCH_ROW_COUNT):
             rows = selected_rows[start : start + EVENT_BATCH_ROW_COUNT]
             columns = {name: column[rows].tolist() for name, column in self.events.items()}

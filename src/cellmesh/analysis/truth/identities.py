@@ -31,3 +31,8 @@ class Identities:
     def find_holders(self, message: Message) -> IntervalSet | None:
         """Return when each node had the identity, or None if `message` is readable without one."""
         return self._holders.get(message.sender) if message.is_direct else None
+
+    def is_known_elsewhere(self, owner: int, time_us: int) -> bool:
+        """Return whether another node had listed `owner` by `time_us`."""
+        holders = self._holders.get(owner)
+        return holders is None or bool((holders.starts_us[holders.keys != owner] <= time_us).any())

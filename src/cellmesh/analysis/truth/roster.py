@@ -47,6 +47,13 @@ class RosterHistory:
         """Return `revoked_us` for every node, with `NEVER_US` for one that is not revoked."""
         return np.array([self.revoked_us.get(node, NEVER_US) for node in range(self._node_count)])
 
+    def has_revocation(self, node: int, subject: int, time_us: int) -> bool:
+        return any(
+            (change.owner, change.key) == (subject, REVOCATION_KEY)
+            and change.time_us <= time_us < end_us
+            for change, end_us in self.changes.get(node, ())
+        )
+
     def list_reassigned_nodes(self) -> list[int]:
         return sorted(self._periods)
 

@@ -127,6 +127,11 @@ class VersionIndex:
         self.next_ranks[ranks[np.flatnonzero(is_repeated) - 1]] = ranks[is_repeated]
         self.repeated_us: Integers = self.stored_us[self.next_ranks]
         self.write_ranks = self._find_write_ranks()
+        self.is_call = columns["kind"] == EMERGENCY  # By version id: an active emergency.
+        self.is_call[self.is_call] = [
+            str(text).startswith(ACTIVE_EMERGENCY_PREFIXES)
+            for text in columns["text"][self.is_call]
+        ]
 
     def _find_write_ranks(self) -> Integers:
         write_ranks = np.arange(len(self.cells))
@@ -154,11 +159,6 @@ class VersionIndex:
     def get_value(self, version_id: int) -> int | str:
         text: str | None = self._columns["text"][version_id]
         return int(self._columns["value"][version_id]) if text is None else text
-
-    def is_active_emergency(self, rank: int) -> bool:
-        return bool(self.cells[rank] % KIND_COUNT == EMERGENCY) and str(
-            self.get_value(self.version_ids[rank])
-        ).startswith(ACTIVE_EMERGENCY_PREFIXES)
 
     def describe_version(self, version_id: int) -> str:
         kind, epoch, session_id, sequence = (
