@@ -65,7 +65,7 @@ The kinds of safety violation:
   sender's revocation refuses the message, so its notice is justified.
 - `gone_while_connected`: An owner stayed gone after the reader accepted two frames from it, or
   through 8 connected minutes. Or it was reported gone although several connections within the last
-  14.5 minutes add up to 8.
+  14.5 minutes add up to 8, counting the time in which both have run for 300 s.
 - `unsigned_roster_change`: A node has a change that the administrator did not make.
 - `revoked_radio_accepted`: A node accepted a frame, message or cell of a radio after it had the
   revocation.

@@ -146,21 +146,24 @@ class GoneChecker:
         return np.flatnonzero(np.bincount(receivers, minlength=history.node_count) == len(bounds))
 
     def check_reader(self, view: ReaderView, pairs: PairIntervals, log: ViolationLog) -> None:
-        false_reports = self._check_false_reports(view, pairs.connected, log)
+        false_reports = self._check_false_reports(view, pairs, log)
         if self._run.history.manifest.format_version > 1:  # Format 1 has no withdrawals.
             self._check_standing_reports(view, pairs.connected, false_reports, log)
         self._check_late_reports(view, pairs, log)
 
     def _check_false_reports(
-        self, view: ReaderView, connected: IntervalSet, log: ViolationLog
+        self, view: ReaderView, pairs: PairIntervals, log: ViolationLog
     ) -> set[tuple[int, int]]:
         """Return (owner, time_us) of each false report."""
         owners, times_us = self._reports.list_transitions(view)
-        totals_us, longest_us = self._run.outages.measure_overlaps_us(
-            connected, owners, times_us - EARLIEST_GONE_US, times_us
-        )
+        windows = (owners, times_us - EARLIEST_GONE_US, times_us)
+        longest_us = self._run.outages.measure_overlaps_us(pairs.connected, *windows)[1]
+        # A node in a loop of short boots sends nothing, so the sum omits the time after a boot.
+        totals_us = self._run.outages.measure_overlaps_us(pairs.established, *windows)[0]
         accepted_us = self._find_last_acceptances(view.reader, owners, times_us)
-        is_false = (totals_us >= SUFFICIENT_CONNECTION_US) | (accepted_us >= 0)
+        is_false = (np.maximum(totals_us, longest_us) >= SUFFICIENT_CONNECTION_US) | (
+            accepted_us >= 0
+        )
         false_reports = set()
         for index in np.flatnonzero(is_false & (times_us < self._revoked_us[owners])).tolist():
             owner, time_us = int(owners[index]), int(times_us[index])
