@@ -281,7 +281,7 @@ def test_shutdown_that_every_reader_ignores_breaks_the_promise(history):
     [
         (1200, 1200.01, False),
         (1200, 1201, True),
-        (1124, 1201, False),  # A frame so soon after a boot may look like one of a shutdown.
+        (1179, 1201, False),  # A frame so soon after a boot may look like one of a shutdown.
         (None, 1479, False),
         (None, 1480, True),
         (1200, None, True),
@@ -292,7 +292,7 @@ def test_report_must_be_withdrawn_once_the_owner_is_back(history, frame_s, withd
     history.record(1, 910, "owner_gone", 0)
     history.boot(0, 1000)
     if frame_s:
-        history.add_frame(frame_s - 5, 0, [1])
+        history.add_frame(frame_s - 60, 0, [1])
         history.add_frame(frame_s, 0, [1])
     if withdrawn_s:
         history.record(1, withdrawn_s, "gone_withdrawal", 0)

@@ -10,6 +10,7 @@ from dataclasses import replace
 import pytest
 from click.testing import CliRunner
 
+from cellmesh.analysis.details import NamedViolation
 from cellmesh.analysis.history.reading import History
 from cellmesh.analysis.history.schema import EventType
 from cellmesh.cli.main import main
@@ -25,8 +26,10 @@ from cellmesh.soak import search
 from cellmesh.soak.case import (
     ALL_SCRIPTS,
     FAULT_SCRIPTS,
+    SEASON_SCRIPTS,
     Fault,
     SoakCase,
+    add_season,
     create_case,
     draw_size_class,
 )
@@ -34,6 +37,7 @@ from cellmesh.soak.context import FaultContext
 from cellmesh.soak.convergence import check_convergence
 from cellmesh.soak.execution import run_case
 from cellmesh.soak.findings import Finding
+from cellmesh.soak.injection_check import Replay
 
 
 def create_flood_case(*fault_names):
@@ -50,11 +54,23 @@ def test_seeds_cover_every_fault_shape_and_size():
     cases = [create_case(seed) for seed in range(1, 121)]
     names = {fault.name for case in cases for fault in case.faults}
     optional_names = {"write_emergencies", "write_places", "change_roster"}
-    assert names == set(ALL_SCRIPTS) - optional_names
+    assert names == set(ALL_SCRIPTS) - optional_names - set(SEASON_SCRIPTS)
     size_names = {draw_size_class(seed).name for seed in range(1, 501)}  # The rarest has 1.5%.
     assert size_names == {"tiny", "small", "medium", "large", "long"}
     assert len({case.scenario.name.rpartition("-")[0] for case in cases}) == 4
     assert create_case(1) == cases[0]
+
+
+def test_season_adds_every_script_and_keeps_the_other_faults():
+    cases = [create_case(seed) for seed in itertools.islice(iterate_seeds(1, "tiny"), 30)]
+    added_names, duty_cycles = set(), set()
+    for case in cases:
+        season = add_season(case)
+        assert season.faults[: len(case.faults)] == case.faults
+        assert season.scenario.nodes[:-1] == case.scenario.nodes
+        added_names |= {fault.name for fault in season.faults[len(case.faults) :]}
+        duty_cycles.add(season.scenario.settings.radio.max_duty_cycle)
+    assert (added_names, duty_cycles) == (set(SEASON_SCRIPTS), {0.01, 0.1, 1})
 
 
 def test_faults_apply_every_action_and_end_with_the_nodes_running(tmp_path):
@@ -199,3 +215,22 @@ def test_corrupt_frame_is_skipped_if_a_running_sync_stops_its_receiver():
         assert mesh.get_host(node).is_syncing
     list(ALL_SCRIPTS["inject_corrupt_frames"](context, random.Random(1)))
     assert not context.has_injected_frames
+
+
+@pytest.mark.parametrize(
+    ("kind", "node", "owner", "has_lost_disk", "is_explained"),
+    [
+        ("version_regression", "reader", "sender", True, True),
+        ("version_regression", "reader", "sender", False, False),
+        ("version_regression", "bystander", "sender", True, False),
+        ("version_regression", "reader", "bystander", True, False),
+        ("late_gone", "reader", "sender", False, True),
+        ("late_gone", "bystander", "sender", False, False),
+        ("message_duplicated", "reader", "sender", True, False),
+    ],
+)
+def test_replay_explains_only_what_its_receiver_cannot_know(
+    kind, node, owner, has_lost_disk, is_explained
+):
+    replay = Replay(0, "reader", "sender", has_lost_disk, follows_replay=False)
+    assert replay.explains_violation(NamedViolation(1, kind, node, owner, "")) is is_explained

@@ -63,7 +63,7 @@ The kinds of safety violation:
 - `avoidable_gap_notice`: The missed message was within the ring and held by a connected node. So
   was the identity of its sender, if it is a walk-in's direct message. A reader that has the
   sender's revocation refuses the message, so its notice is justified.
-- `gone_while_connected`: An owner stayed gone after the reader accepted two frames from it, or
+- `gone_while_connected`: An owner stayed gone while the reader accepted its frames for a minute, or
   through 8 connected minutes. Or it was reported gone although several connections within the last
   14.5 minutes add up to 8, counting the time in which both have run for 300 s.
 - `unsigned_roster_change`: A node has a change that the administrator did not make.

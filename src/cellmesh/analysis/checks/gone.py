@@ -25,6 +25,7 @@ from cellmesh.analysis.violations import ViolationKind, ViolationLog, format_tim
 EARLIEST_GONE_US = 870 * SECOND_US
 LATEST_GONE_US = 930 * SECOND_US
 SUFFICIENT_CONNECTION_US = 480 * SECOND_US
+CLOCK_SETTING_US = 60 * SECOND_US
 SHUTDOWN_NOTICE_US = 120 * SECOND_US
 
 _CAUSES = (
@@ -216,10 +217,12 @@ class GoneChecker:
             [run.lifecycle.find_earliest_input_us(reader, each) for each in ends_us.tolist()],
             np.int64,
         )
-        # A single frame may have served only to set the reader's clock, so this is the one before.
+        # The first frames may serve only to set the reader's clock, so this needs a later one.
         pairs = self._get_pairs(reader, owners)
         last_us = self._recently_accepted.find_last_starts(pairs, inputs_us)
-        accepted_us = self._recently_accepted.find_last_starts(pairs, (last_us - 1).clip(0))
+        accepted_us = self._recently_accepted.find_last_starts(
+            pairs, (last_us - CLOCK_SETTING_US).clip(0)
+        )
         boots_us = run.lifecycle.running.find_starts(owners, accepted_us.clip(0))
         is_heard = (accepted_us > starts_us) & (boots_us >= 0)
         is_heard &= accepted_us >= boots_us + SHUTDOWN_NOTICE_US
