@@ -16,7 +16,7 @@ from cellmesh.scenario.model import Action, Message, MessageFlag
 from cellmesh.soak.case import ALL_SCRIPTS, Fault, SoakCase
 from cellmesh.soak.execution import run_case
 from cellmesh.soak.findings import TIMING_KINDS
-from cellmesh.soak.season import LOG_CHANNEL, send_burst
+from cellmesh.soak.season import send_burst
 from tests.support.history_builder import create_close_scenario
 
 SENDER, READER, CALLER = 0, 1, 2
@@ -26,14 +26,14 @@ END_S = 1800
 def use_every_feature(context, rng):
     context.write_cell(SENDER, StatusWrite("at the gate"))
     context.write_cell(CALLER, EmergencyWrite("trapped"))
-    yield 100
+    yield 200
+    context.apply_action(Action.SHUTDOWN, 3)
+    yield 130
     context.apply_action(Action.CRASH, READER)
     context.send_message(SENDER, "node-1", "retained")
-    yield from send_burst(context, rng, SENDER, LOG_CHANNEL, RING_SIZE)
+    yield from send_burst(context, rng, SENDER, "node-2", RING_SIZE)
     yield 60
     context.apply_action(Action.START, READER)
-    yield 310
-    context.apply_action(Action.SHUTDOWN, 3)
 
 
 def wrap_method(monkeypatch, owner, name, wrapper):

@@ -38,6 +38,7 @@ from cellmesh.soak.convergence import check_convergence
 from cellmesh.soak.execution import run_case
 from cellmesh.soak.findings import Finding
 from cellmesh.soak.injection_check import Replay
+from cellmesh.soak.season import LOG_CHANNEL
 
 
 def create_flood_case(*fault_names):
@@ -67,7 +68,8 @@ def test_season_adds_every_script_and_keeps_the_other_faults():
     for case in cases:
         season = add_season(case)
         assert season.faults[: len(case.faults)] == case.faults
-        assert season.scenario.nodes[:-1] == case.scenario.nodes
+        assert season.scenario.messages == case.scenario.messages
+        assert any(LOG_CHANNEL in node.channels for node in season.scenario.nodes)
         added_names |= {fault.name for fault in season.faults[len(case.faults) :]}
         duty_cycles.add(season.scenario.settings.radio.max_duty_cycle)
     assert (added_names, duty_cycles) == (set(SEASON_SCRIPTS), {0.01, 0.1, 1})

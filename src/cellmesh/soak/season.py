@@ -6,6 +6,7 @@ from dataclasses import replace
 
 from cellmesh.node.writes import EmergencyWrite, StatusWrite
 from cellmesh.protocol.values import RING_SIZE, WriteRefusedError
+from cellmesh.scenario.limits import MAX_CHANNELS_PER_NODE
 from cellmesh.scenario.model import Action, Event, NodeKind, Scenario
 from cellmesh.soak.context import FaultContext, Script, draw_log_uniform
 from cellmesh.soak.findings import Finding
@@ -19,7 +20,7 @@ NIGHT_PROBABILITY = 0.3
 NIGHT_RANGE_S = (1200, 4 * 3600)
 DUTY_LIMIT_PROBABILITY = 0.15
 LATE_WALK_IN_NAME = "late-walk-in"
-LOG_CHANNEL = "#log"  # It has no reader, so that its messages only fill a ring.
+LOG_CHANNEL = "#log"  # It has one reader, so that its messages mostly just fill a ring.
 MAX_BURST_INTERVAL_S = 2
 DAY_S = 24 * 3600
 
@@ -34,12 +35,13 @@ def extend_scenario(rng: random.Random, scenario: Scenario, night_s: float) -> S
     radios = [node for node in scenario.nodes if node.kind is not NodeKind.REPEATER]
     walk_in = replace(rng.choice(radios), name=LATE_WALK_IN_NAME, on_roster=False)
     first_start = Event(settings.end_s + DAY_S, Action.START, (len(scenario.nodes),))
-    return replace(
-        scenario,
-        settings=settings,
-        nodes=(*scenario.nodes, walk_in),
-        events=(*scenario.events, first_start),
-    )
+    nodes = [*scenario.nodes, walk_in]
+    # A send needs a node on its channel.
+    index = min(range(len(nodes)), key=lambda i: (not nodes[i].on_roster, len(nodes[i].channels)))
+    channels = (LOG_CHANNEL, NEW_CHANNEL, *nodes[index].channels)[:MAX_CHANNELS_PER_NODE]
+    nodes[index] = replace(nodes[index], channels=channels)
+    events = (*scenario.events, first_start)
+    return replace(scenario, settings=settings, nodes=tuple(nodes), events=events)
 
 
 def draw_pair(context: FaultContext, rng: random.Random) -> tuple[int, int]:
