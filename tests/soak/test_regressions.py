@@ -5,6 +5,8 @@ import string
 
 import pytest
 
+from cellmesh.analysis.history.reading import History
+from cellmesh.analysis.truth.run import Run
 from cellmesh.node.writes import EmergencyWrite, StatusWrite, TelemetryWrite
 from cellmesh.protocol.access.backbone import Backbone
 from cellmesh.protocol.core.records import END
@@ -37,19 +39,25 @@ def describe_inbox(mesh, node):
 
 
 def assert_ordered_or_announced(mesh, reader, is_fork_visible=True):
-    """A reset notice precedes "second" if a node on its path holds "first", or else follows it."""
+    """A reset notice precedes "second" if a node on its path holds "first", or else follows it.
+
+    The checker requires it first too if the sender knew of its lost disk.
+    """
     entries = describe_inbox(mesh, reader)
     notice_end = (
         entries.index("second") if is_fork_visible else max(map(entries.index, ("first", "second")))
     )
     assert "reset" in entries[:notice_end]
     assert sorted(entry for entry in entries if entry != "reset") == ["first", "second"]
-    # The last was sent before the other's delivery, so only a link to the other proves the order.
-    events = [entry.event for entry in mesh.read_inbox(reader)]
-    earlier, last = (each for each in events if not isinstance(each, HistoryReset))
-    links = mesh.get_node(reader)._state.store.get_record(last.message_id).links
-    assert get_lateness(events[-1]) is (False if earlier.message_id[1:] in links else None)
+    last_event = mesh.read_inbox(reader)[-1].event
     assert mesh.finish().violations == []
+    # The history, and not the message's own links, says whether their order has a proof.
+    messages = {each.text: each for each in Run(History(mesh._output_directory)).ledger.messages}
+    first, second = messages["first"], messages["second"]
+    is_proven = second.knows_message(first) or (
+        first.delivered_us[mesh.get_index(reader)] < second.sent_us
+    )
+    assert get_lateness(last_event) is (False if is_proven and entries[-1] == "second" else None)
 
 
 def open_stream(mesh):
