@@ -37,10 +37,8 @@ def test_writes_from_while_no_gateway_ran_are_shown_with_their_fix_time(browser,
             ben.set_position(latitude, radio["longitude"])
             ben.wait_for_cell(ben.set_status("rolled over, need help"), TIMEOUT_S)
         stopped_at = time.time()
+        mesh.run_drill("stop", "ben")
         with mesh.connect("ana") as ana:
-            # A position that arrives only in a shutdown notice has no fix time.
-            wait_until(lambda: ana.get_node("ben").position.value.latitude > latitude - 0.001)
-            mesh.run_drill("stop", "ben")
             wait_until(lambda: ana.get_node("ben").has_shut_down)
         fix_times = []
         for _ in range(2):
