@@ -23,8 +23,8 @@ from tests.support.releases import RELEASE_COMMITS
 
 ARCHIVE_PATHS = sorted((Path(__file__).parent / "fixtures").glob("*.tar.xz"))
 # An extracted archive is a copy, which gets a new `inbox_id` where its markers show that.
-RELEASES_WITH_COPY_MARKERS = {"beee6b0", "9b6f197", "f06650b", "61e9d11", "8eba59e"}
-RELEASES_WITH_STAMPS = {"61e9d11", "8eba59e"}  # Their cells keep their versions.
+RELEASES_WITH_COPY_MARKERS = {"beee6b0", "9b6f197", "f06650b", "61e9d11", "8eba59e", "8798128f"}
+RELEASES_WITH_STAMPS = {"61e9d11", "8eba59e", "8798128f"}  # Their cells keep their versions.
 RELEASE_PATHS = [ARCHIVE_PATHS[0].with_name(f"{name}.tar.xz") for name in RELEASE_COMMITS]
 CELL_NAMES = ("display_name", "position", "telemetry", "status")
 # How the fields that a fixture's version did not have must read.
@@ -94,9 +94,10 @@ def list_undelivered_messages(stored_states, reader, sender):
 
 def read_new_entries(node, stored_state, sender):
     """Return (message id, text) of each message since the fixture, and any notice as it is."""
+    cursor = stored_state["inbox"][-1]["cursor"] if stored_state["inbox"] else 0
     return [
         (item["message_id"], item["text"]) if item["type"] == "message" else item
-        for item in convert_to_json(node.read_inbox(len(stored_state["inbox"])))
+        for item in convert_to_json(node.read_inbox(cursor))
         if item["sender"] == sender
     ]
 

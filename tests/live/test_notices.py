@@ -1,5 +1,6 @@
 """Send times, late marks, reset notices and expiry, from a protocol's events to the commands."""
 
+import contextlib
 import itertools
 import time
 
@@ -7,6 +8,8 @@ import pytest
 from click.testing import CliRunner
 
 from cellmesh.cli.main import main
+from cellmesh.client.model import SentMessage
+from cellmesh.live.node_store import NodeStore
 from tests.support.live_mesh import TIMEOUT_S, LiveMesh
 from tests.support.notice_node import AGE_S, EPOCH_OFFSET, PROTOCOL, STALL_S
 
@@ -101,7 +104,16 @@ def test_sender_is_told_of_expiry_and_of_later_receipt(mesh):
     assert [(each.recipient, each.text) for each in messages if each.is_expired] == [
         ("ben", "first"),
         ("ben", "evict at next boot"),
+        ("#all", "evict at next boot"),
     ]
+
+
+def test_channel_message_expires_only_while_it_is_pending(tmp_path):
+    with contextlib.closing(NodeStore(tmp_path / "0")) as store:
+        store.open()
+        for state in ("pending", "acknowledged"):
+            store.add_sent_message(SentMessage(state, 0.0, "#all", "text", state))
+            assert store.expire_message(state) == (state == "pending")
 
 
 @pytest.mark.parametrize(
