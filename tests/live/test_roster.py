@@ -1,19 +1,30 @@
 """Roster changes through the commands and the client of a live mesh."""
 
+import base64
 import json
 import signal
 import tarfile
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from cellmesh.client import RequestRefusedError, RosterClient
 from cellmesh.client.directory import DataDirectory
 from cellmesh.live.backup import create_backup
 from cellmesh.live.restore import restore_backup
+from cellmesh.live.roster_api import RosterApi
 from tests.live.test_fire_day import run_command
 from tests.live.test_machines import start_host, wait_for_state
-from tests.support.live_mesh import TIMEOUT_S, LiveMesh, wait_until, write_test_scenario
+from tests.support.live_mesh import (
+    NODES_CSV,
+    RADIOS,
+    REPEATER,
+    TIMEOUT_S,
+    LiveMesh,
+    wait_until,
+    write_test_scenario,
+)
 
 
 @pytest.fixture(scope="module")
@@ -96,6 +107,7 @@ def test_radio_is_renamed_and_reassigned(mesh):
     ("arguments", "expected"),
     [
         (("add", "BEN"), "is or was that of 'ben'"),
+        (("add", "address-9"), "is reserved"),
         (("add", "#dev"), "starts with '#'"),
         (("add", "d" * 33), "the limit is 32"),
         (("add", "dev", "--channels", "crew"), "is not '#' followed by a name"),
@@ -175,3 +187,52 @@ def test_added_radio_runs_on_the_launchers_machine(tmp_path, monkeypatch):
         deliver_message(mesh, "eve", "ana", "hello")
         with RosterClient(tmp_path / "share", "ana") as ana:
             assert [item.sender for item in ana.read_inbox()] == ["eve"]
+        assert DataDirectory(tmp_path / "share").read_manifest().node_names[-2:] == ("dev", "eve")
+
+
+def test_added_radio_is_named_and_answered_before_its_entry_arrives(tmp_path):
+    with LiveMesh(tmp_path) as mesh:
+        wait_for_contact(mesh)
+        mesh.run_drill("partition", "ben")
+        run_command(mesh, "ana", "roster", "add", "dev")
+        with mesh.connect("ben") as ben:
+            for name in ("dev", "address-4"):
+                with pytest.raises(RequestRefusedError, match="has not heard of"):
+                    ben.get_node(name)
+        directory = DataDirectory(mesh.data_directory)
+        launch_manifest = msgspec.structs.replace(
+            directory.read_manifest(), node_names=(REPEATER, *RADIOS), added_radios=()
+        )
+        assert RosterApi(directory, launch_manifest, None).get_name(None, 4) == "dev"
+
+
+def test_addition_that_the_node_would_refuse_boots_no_radio(mesh):
+    path = mesh.data_directory / "administrator.json"
+    contents = path.read_text()
+    path.write_text(json.dumps({"key": base64.b64encode(bytes(32)).decode()}))
+    try:
+        output = run_command(mesh, "ana", "roster", "add", "dev", expected_status=2)
+    finally:
+        path.write_text(contents)
+    assert "is not that of this mesh" in output
+    assert len(mesh.get_status().nodes) == 4
+
+
+def test_revocation_that_cannot_be_recorded_exits_with_status_1(tmp_path):
+    nodes = NODES_CSV.replace("channels", "channels,on_roster") + "dev,handheld,39.37,-121,,no\n"
+    events = "time_s,action,nodes,value\n90000,start,dev,\n"
+    scenario = write_test_scenario(tmp_path / "s", nodes=nodes, events=events)
+    with LiveMesh(tmp_path, scenario) as mesh:
+        wait_for_contact(mesh)
+        output = run_command(mesh, "ana", "roster", "revoke", "dev", "--wait")  # Never heard.
+        assert output.splitlines()[1].split()[::4] == ["dev", "revoked"]
+        (mesh.data_directory / "administrator.json.tmp").mkdir()
+        output = run_command(mesh, "ana", "roster", "revoke", "cho", expected_status=1)
+        assert "'cho' is revoked, but cannot write" in output
+
+
+def test_scenario_event_waits_for_the_mesh_clock_and_a_refusal_is_logged(tmp_path):
+    events = "time_s,action,nodes,value\n0,roster_revoke,ana cho,\n1,roster_name,ana cho,Cho\n"
+    with LiveMesh(tmp_path, write_test_scenario(tmp_path / "s", events=events), 20) as mesh:
+        wait_for_entry(mesh, "ben", "cho", state="revoked")
+        wait_until(lambda: "time_s=1 is refused by node 'ana': 'cho' is revoked" in mesh.read_log())

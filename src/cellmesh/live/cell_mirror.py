@@ -47,6 +47,11 @@ def remove_cell_mirror(store_directory: Path) -> None:
     _get_path(store_directory).unlink(missing_ok=True)
 
 
+def read_mirrored_database_id(store_directory: Path) -> str:
+    """Return "" without a valid file."""
+    return CellMirror(store_directory, "", {})._read_file()[0]
+
+
 def _compute_checksum(records: dict[str, bytes]) -> int:
     return zlib.crc32(msgspec.msgpack.encode(records))
 

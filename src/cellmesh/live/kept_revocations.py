@@ -11,7 +11,6 @@ import msgspec
 
 from cellmesh.client.directory import DataDirectory
 from cellmesh.errors import InputError
-from cellmesh.protocol.core.node_state import RECORD_FORMAT_KEY, RECORD_FORMAT_VERSION
 from cellmesh.protocol.core.records import REVOCATION, Cell, freeze_value
 from cellmesh.protocol.core.signed_cells import is_version_authentic, list_versions, merge_versions
 from cellmesh.protocol.core.store import CELL_KEY_PREFIX
@@ -70,12 +69,10 @@ def compute_revocation_records(
     held = find_revocations(records)
     if not (new := {each for each in kept - held if is_version_authentic(public_key, each)}):
         return {}
-    values: dict[str, object] = {
-        f"{CELL_KEY_PREFIX}{owner}/{REVOCATION}": merge_versions(versions)
+    return {
+        f"{CELL_KEY_PREFIX}{owner}/{REVOCATION}": msgspec.msgpack.encode(merge_versions(versions))
         for owner, versions in groupby(sorted(held | new), lambda each: each.owner)
     }
-    values[RECORD_FORMAT_KEY] = RECORD_FORMAT_VERSION  # The database may be new.
-    return {key: msgspec.msgpack.encode(value) for key, value in values.items()}
 
 
 def _decode_cell(data: bytes) -> Cell:

@@ -96,6 +96,8 @@ class NodeApi:
         self._shown_copies = defaultdict[int, dict[int, CellCopy]](dict)  # By owner and kind.
         self._own_copies: dict[int, CellCopy] = {}  # By kind.
         self._site_write: writes.Write | None = None  # A repeater's position in the scenario.
+        # A provisioned radio gets a position only if it is a repeater or a base.
+        self._is_stationary = self._member.kind == "repeater" or directory.radio_path.exists()
         self._host.effects_observer = self._observe_effects
 
     def reconcile_write_states(self) -> None:
@@ -133,7 +135,7 @@ class NodeApi:
                     *(write_id[0] / 1e6, self._member.name, result),
                 )
 
-        if isinstance(write, writes.PositionWrite) and self._member.kind == "repeater":
+        if isinstance(write, writes.PositionWrite) and self._is_stationary:
             self._site_write = write
         if _PERIODIC_CELLS.get(type(write)) not in self._store.settings.manual_cells:
             self._submit_write(write, log_refusal, write_id)

@@ -15,14 +15,14 @@ from cellmesh.client.model import (
     MessageState,
     SentMessage,
 )
-from cellmesh.live.cell_mirror import CellMirror
+from cellmesh.live.cell_mirror import CellMirror, read_mirrored_database_id
 from cellmesh.live.cursors import allocate_cursor, read_cursor
 from cellmesh.live.inbox_checkpoint import InboxCheckpoint
 from cellmesh.live.kept_revocations import compute_revocation_records
 from cellmesh.live.legacy_watermark import Watermark, create_watermark, read_watermark
 from cellmesh.live.messages import WriteId
 from cellmesh.live.views import parse_message_id
-from cellmesh.protocol.core.node_state import RECORD_FORMAT_KEY
+from cellmesh.protocol.core.node_state import RECORD_FORMAT_KEY, RECORD_FORMAT_VERSION
 from cellmesh.protocol.effects import StoreRecord
 from cellmesh.protocol.provisioning import Provisioning
 from cellmesh.storage.conversion import convert_records
@@ -118,8 +118,11 @@ class NodeStore(SqliteStore):
         self._verify_contents(self, records, self.settings.inbox_id)
         self._last_allocated_cursor = self.read_newest_cursor()
         is_new = not records
-        if is_new:
-            self.settings.database_id = secrets.token_hex(8)
+        marker_path = self._directory / RESTORED_MARKER_NAME
+        is_restored = marker_path.exists()
+        if is_new:  # A backup from before the first boot is one of the mirror's database too.
+            mirrored_id = read_mirrored_database_id(self._directory) if is_restored else ""
+            self.settings.database_id = mirrored_id or secrets.token_hex(8)
         has_inbox_id = _SETTINGS_KEY in records
         if has_inbox_id and not self.settings.migrated_inbox and _is_record_format_1(records):
             self.settings.migrated_inbox = (self.settings.inbox_id, self.get_inbox_size())
@@ -133,14 +136,14 @@ class NodeStore(SqliteStore):
             recovered_records |= compute_revocation_records(
                 self._directory.parent.parent, public_key, records
             )
+        if is_new and recovered_records:
+            recovered_records[RECORD_FORMAT_KEY] = msgspec.msgpack.encode(RECORD_FORMAT_VERSION)
         self.write([StoreRecord(*item) for item in recovered_records.items()])
         records |= recovered_records
         self.settings.manual_cells = set(self._cell_mirror.manual_cells)
         write_id = records.get(_LAST_WRITE_ID_KEY, b"[-1, 0]")
         self.last_write_id = msgspec.json.decode(write_id, type=WriteId)
         self.client_status_time_us = int(records.get(_CLIENT_STATUS_TIME_KEY, -1))
-        marker_path = self._directory / RESTORED_MARKER_NAME
-        is_restored = marker_path.exists()
         if is_restored or self._cell_mirror.recovered_cells:
             # The backup may lack the end of its last boot.
             self.settings.boot_ids = self.settings.boot_ids[:-1]

@@ -133,7 +133,7 @@ def _run_restore(
     """After a kill, a whole mesh is unchanged, or is refused until the restore is repeated."""
     addresses, names = plan.addresses, plan.manifest.map_node_names()
     result = RestoreResult(len(names.keys() & addresses), archive.header.created_at)
-    restored_versions = _stage_files(archive, staging, addresses)
+    restored_versions = _stage_files(archive, staging, sorted(names.keys() & addresses))
     if is_whole_mesh and KEYS_NAME in archive.header.file_names:
         _verify_staged_mesh(archive, staging)
     versions = collect_revocations(directory, plan.manifest.mesh_id, addresses)
@@ -226,6 +226,9 @@ def _stage_files(archive: BackupArchive, staging: DataDirectory, addresses: list
                 versions |= find_revocations(copy.records)
         import_database(store_directory, contents)
         (store_directory / LOG_NAME).touch(PRIVATE_FILE_MODE)  # As in any closed store.
+        mark_restored(store_directory)
+    for store_directory in map(staging.get_store_directory, addresses):
+        create_private_directory(store_directory)  # The node may not have booted by then.
         mark_restored(store_directory)
     for path in staging.path.rglob("*"):
         sync_path(path)

@@ -4,8 +4,10 @@ import asyncio
 import base64
 import contextlib
 import json
+import os
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 from click.testing import CliRunner
@@ -15,7 +17,14 @@ from cellmesh.client import UnavailableError
 from cellmesh.client.directory import DataDirectory
 from cellmesh.live import entry_points
 from cellmesh.live.modem import radio_directory, serial_node
-from tests.support.live_mesh import RADIOS, REPEATER, TIMEOUT_S, wait_until, write_test_scenario
+from tests.support.live_mesh import (
+    NODES_CSV,
+    RADIOS,
+    REPEATER,
+    TIMEOUT_S,
+    wait_until,
+    write_test_scenario,
+)
 from tests.support.serial_modem import (
     SerialRadio,
     create_modem_mesh,
@@ -197,3 +206,20 @@ def test_backup_of_a_radio_does_not_replace_its_whole_mesh(invoke, tmp_path):
     status, output = run_cellmesh("restore", "ridge.zip", "--data-directory", "mesh")
     assert (status, "holds one provisioned radio" in output) == (2, True)
     assert (tmp_path / "mesh" / "keys.json").exists()
+
+
+def test_base_returns_to_its_site_and_shuts_down_at_a_signal_to_its_group(tmp_path):
+    nodes = NODES_CSV.replace("ana,handheld", "ana,base")
+    with create_modem_mesh(tmp_path, "ana", nodes=nodes) as mesh, SerialRadio(mesh, "ana") as radio:
+        with radio.connect() as ana:
+            deliver_message(ana, "ben", "in contact")
+            site = ana.get_node("ana").position.value
+            ana.set_position(39.38, -121.03)
+            ana.release_cell("position")
+            assert ana.get_node("ana").position.value == site
+        pid = radio.process.pid
+        for child_pid in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+            os.kill(int(child_pid), signal.SIGTERM)
+        assert radio.stop() == 0
+        with mesh.connect("ben") as ben:
+            wait_until(lambda: ben.get_node("ana").has_shut_down)
