@@ -140,3 +140,16 @@ def test_only_the_recipient_can_read_a_direct_message(ana, ben, cho, ridge):
     assert cho.wait_with_relay(ridge, 1000) == ["gap 1-1"]
     assert cho.list_receipts() == []
     assert ben.deliver_records(message) == ["gate code 4711"]
+
+
+class NeedlessGapError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=NeedlessGapError, reason="journal/open-message-bugs.md")
+def test_evicted_message_to_another_reader_gives_no_gap_notice(ana, ben):
+    _, *messages = (ana.send_acknowledged_message("cho", "ok") for _ in range(RING_SIZE + 2))
+    *notices, text = ben.deliver_records(*messages, ana.send_message("#all", "roll call"))
+    assert (text, len(notices) <= 1) == ("roll call", True)
+    if notices:
+        raise NeedlessGapError(notices)

@@ -132,3 +132,24 @@ def test_receipts_reach_a_sender_that_filled_its_ring_while_cut_off(ana, ben, ri
     ana.receive_all(ridge)
     confirmed_ids = [event.message_id for event in ana.take_events(ReceiptReceived)]
     assert sorted(confirmed_ids) == [each.id for each in messages]
+
+
+class EarlyExpiryError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=EarlyExpiryError, reason="journal/open-message-bugs.md")
+def test_recovered_message_evicts_no_later_one_of_a_lagging_clock(ana, ben, timeline):
+    timeline.advance(600)
+    recovered = ana.send_message("ben", "lost disk")
+    ana.wall_clock_error_s = -300
+    ana.wipe()
+    messages = [ana.send_acknowledged_message("ben", "later") for _ in range(RING_SIZE)]
+    ana.restart().merge_records(recovered)
+    expired = ana.take_events(MessageExpired)
+    ben.receive_all(ana)
+    entries = ben.take_inbox_entries()
+    assert len(expired) <= 1
+    assert sum(each.startswith(("later", "gap")) for each in entries) == len(messages)
+    if expired:
+        raise EarlyExpiryError(expired)

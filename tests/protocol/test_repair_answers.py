@@ -43,3 +43,9 @@ def test_old_message_is_offered_at_the_first_filter_of_a_few_relays(
     offers.note_lack(new := ana.send_message("cho", "new"), 0)
     offers.note_lack(old := new._replace(number=2), 0, is_old=True)
     assert offers.list_records() == [old] * is_offered
+
+
+def test_relay_that_holds_only_the_header_forwards_another_relays_request(ana, ben, ridge):
+    ridge.merge_records(ana.send_message("ben", "text")._replace(body=None))
+    request = MissingMessages(ana.address, (1,), None)
+    assert build_answering_turn(ridge, request, ben) == [request]

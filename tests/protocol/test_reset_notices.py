@@ -5,7 +5,7 @@ import string
 
 import pytest
 
-from cellmesh.protocol.core.records import LOSS
+from cellmesh.protocol.core.records import FORK, LOSS
 from cellmesh.protocol.values import RING_SIZE
 from tests.support.inbox_events import describe_events
 
@@ -262,3 +262,20 @@ def test_message_of_a_wiped_disk_outlasts_a_whole_ring_of_the_next(ana, ben, rid
     ridge.merge_records(*later, lost)
     ben.receive_all(ridge)
     assert ben.take_inbox_entries() == ["reset", "lost (order unknown)"]
+
+
+@pytest.mark.parametrize("is_lost_boot_new", [False, True])
+def test_message_that_a_restored_senders_ring_has_superseded_gives_a_notice(
+    ana, ben, ridge, is_lost_boot_new
+):
+    common = ana.send_acknowledged_message("ben", "common")
+    snapshot = ana.take_snapshot()
+    lost = (ana.restart() if is_lost_boot_new else ana).send_message("ben", "lost")
+    ana.restart(snapshot)
+    later = [ana.send_acknowledged_message("ben", "later") for _ in range(RING_SIZE + 1)]
+    assert "reset" not in ben.deliver_records(common, *later)
+    ridge.merge_records(common, *later, common)
+    assert ridge.get_cell(ana, FORK) is None
+    ridge.merge_records(lost)
+    ben.receive_all(ridge)
+    assert ben.take_inbox_entries() == ["reset"]

@@ -135,6 +135,20 @@ class Inbox:
         if not (cursor.is_forked and fork.value in cursor.passed_numbers):
             self._add_reset(fork.owner, cursor, fork.value)
 
+    def note_superseded_message(self, message: Message) -> None:
+        """Take one that is below the ring. If its number has passed without it, a disk was lost."""
+        cursor = self._get_cursor(message.owner)
+        is_complete = max(len(cursor.passed_numbers), len(cursor.gaps)) < MAX_CURSOR_LIST_SIZE
+        if (
+            is_complete
+            and cursor.tip is not None
+            and cursor.tip[1] >= message.number
+            and min(cursor.tip_stamp, message.stamp) >= 0
+            and message.owner not in self._directory.revoked_addresses
+            and not self._has_passed(cursor, message)
+        ):
+            self._cross_fork(cursor, message)
+
     def advance_cursor(self, sender: int, now_us: int) -> None:
         """Pass, and deliver, each message of `sender` that can."""
         cursor, ring = self._get_cursor(sender), self._store.rings.get(sender, {})
@@ -166,8 +180,7 @@ class Inbox:
             self.blocked_messages.pop(sender, None)
 
     def has_blocked_call(self, sender: int) -> bool:
-        blocked = self.blocked_messages.get(sender, ())
-        return any(each.is_urgent and self.is_addressed(each) for each in blocked)
+        return any(each.is_urgent for each in self.blocked_messages.get(sender, ()))
 
     def can_deliver(self, message: Message) -> bool:
         """Return whether `message` is for this reader, is readable, and is not in the inbox."""

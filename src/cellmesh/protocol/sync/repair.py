@@ -68,6 +68,7 @@ SWEEP_SLACK_COUNT = 8  # Its upper bound is the shortest among a quarter of so m
 READERS_PER_ROUND = 100  # The readers of a topic spread their requests over time at this rate.
 MAX_REQUEST_COUNT = 3  # For mail, by a radio, without a new summary.
 MAX_DIFFERENCE_COUNT = 12  # For one topic. A node keeps the newest.
+FORWARDING_LAPS = 3  # A neighbour has repeated a request by then.
 MAX_REQUEST_INTERVAL_LAPS = 64  # For a message that only delays messages for other nodes.
 
 
@@ -111,6 +112,7 @@ class Repair:
         self._topics_due_us: dict[int, int] = {}
         self._requests_due_us: dict[int, tuple[int, int]] = {}  # By sender, with the interval.
         self._forwarded_requests: dict[int, MissingMessages] = {}  # Of radios, by sender.
+        self._forwarding_due_us: dict[int, int] = {}  # By sender: of the next relay's request.
         self._proofs_due_us: dict[int, int] = {}  # By sender: the next offer of all its headers.
         self._ring_proofs: dict[int, Message] = {}  # By sender: a header for the next turn.
         self._undelivered = UndeliveredMessages(context, state)
@@ -221,8 +223,8 @@ class Repair:
             missing = newest._replace(number=max(lacked_numbers), body=None)
             if not origin.is_turn or is_ring_ahead(newest, missing):  # A relay gets the whole ring.
                 self.offer_ring_proof(missing, demand, now_us)
-        if origin.is_turn:  # A relay requests the holes of its inbox, which has no own messages.
-            is_forwarded = bool(lacked_numbers) and item.sender == self._context.address
+        if origin.is_turn:
+            is_forwarded = self._claim_forwarding(item, lacked_numbers, now_us)
         else:  # The same numbers may be on another branch, which a lost disk has made.
             is_forwarded = bool(lacked_numbers or state.list_missing_messages(item.sender, True))
         if is_forwarded:
@@ -315,6 +317,23 @@ class Repair:
         start = split_range(entries, 0, end, [record_count])[-1]
         entries = [each for each in entries if each.key >= start]
         self._add_filter(body, Filter(ALL_TOPIC, start, end, 0, 0), entries, reserved_bits)
+
+    def _claim_forwarding(self, item: MissingMessages, numbers: set[int], now_us: int) -> bool:
+        """Return whether to repeat a relay's request, of which this node lacks `numbers`.
+
+        It requests the holes of its inbox anyway, but neither an own message nor a header is one.
+        The interval keeps two such relays from prompting each other.
+        """
+        ring = self._state.store.rings.get(item.sender, {})
+        is_no_hole = item.sender == self._context.address or any(
+            each.number in numbers for each in item.select_messages(ring)
+        )
+        if not (numbers and is_no_hole) or now_us < self._forwarding_due_us.get(item.sender, 0):
+            return False
+        self._forwarding_due_us[item.sender] = (
+            now_us + FORWARDING_LAPS * self._grid.turn_interval_us
+        )
+        return True
 
     def _compare_hashes(self, item: Summary, salt: int, now_us: int) -> None:
         if self._is_premature(topic := item.topics[0], now_us):
