@@ -25,6 +25,7 @@ from cellmesh.analysis.violations import ViolationKind, ViolationLog, format_tim
 EARLIEST_GONE_US = 870 * SECOND_US
 LATEST_GONE_US = 930 * SECOND_US
 SUFFICIENT_CONNECTION_US = 480 * SECOND_US
+CLOCK_SETTING_US = 60 * SECOND_US
 SHUTDOWN_NOTICE_US = 120 * SECOND_US
 
 _CAUSES = (
@@ -146,21 +147,24 @@ class GoneChecker:
         return np.flatnonzero(np.bincount(receivers, minlength=history.node_count) == len(bounds))
 
     def check_reader(self, view: ReaderView, pairs: PairIntervals, log: ViolationLog) -> None:
-        false_reports = self._check_false_reports(view, pairs.connected, log)
+        false_reports = self._check_false_reports(view, pairs, log)
         if self._run.history.manifest.format_version > 1:  # Format 1 has no withdrawals.
             self._check_standing_reports(view, pairs.connected, false_reports, log)
         self._check_late_reports(view, pairs, log)
 
     def _check_false_reports(
-        self, view: ReaderView, connected: IntervalSet, log: ViolationLog
+        self, view: ReaderView, pairs: PairIntervals, log: ViolationLog
     ) -> set[tuple[int, int]]:
         """Return (owner, time_us) of each false report."""
         owners, times_us = self._reports.list_transitions(view)
-        totals_us, longest_us = self._run.outages.measure_overlaps_us(
-            connected, owners, times_us - EARLIEST_GONE_US, times_us
-        )
+        windows = (owners, times_us - EARLIEST_GONE_US, times_us)
+        longest_us = self._run.outages.measure_overlaps_us(pairs.connected, *windows)[1]
+        # A node in a loop of short boots sends nothing, so the sum omits the time after a boot.
+        totals_us = self._run.outages.measure_overlaps_us(pairs.established, *windows)[0]
         accepted_us = self._find_last_acceptances(view.reader, owners, times_us)
-        is_false = (totals_us >= SUFFICIENT_CONNECTION_US) | (accepted_us >= 0)
+        is_false = (np.maximum(totals_us, longest_us) >= SUFFICIENT_CONNECTION_US) | (
+            accepted_us >= 0
+        )
         false_reports = set()
         for index in np.flatnonzero(is_false & (times_us < self._revoked_us[owners])).tolist():
             owner, time_us = int(owners[index]), int(times_us[index])
@@ -213,12 +217,16 @@ class GoneChecker:
             [run.lifecycle.find_earliest_input_us(reader, each) for each in ends_us.tolist()],
             np.int64,
         )
+        # The first frames may serve only to set the reader's clock, so this needs a later one.
+        pairs = self._get_pairs(reader, owners)
+        last_us = self._recently_accepted.find_last_starts(pairs, inputs_us)
         accepted_us = self._recently_accepted.find_last_starts(
-            self._get_pairs(reader, owners), inputs_us
+            pairs, (last_us - CLOCK_SETTING_US).clip(0)
         )
         boots_us = run.lifecycle.running.find_starts(owners, accepted_us.clip(0))
         is_heard = (accepted_us > starts_us) & (boots_us >= 0)
         is_heard &= accepted_us >= boots_us + SHUTDOWN_NOTICE_US
+        is_heard &= last_us < run.lifecycle.running.find_ends(owners, accepted_us.clip(0))
         longest_us = run.outages.measure_overlaps_us(connected, owners, starts_us, ends_us)[1]
         for index in np.flatnonzero(is_heard | (longest_us >= SUFFICIENT_CONNECTION_US)).tolist():
             owner, start_us, end_us = (int(each[index]) for each in (owners, starts_us, ends_us))
@@ -226,7 +234,7 @@ class GoneChecker:
                 continue
             cause = "it was connected for 8 minutes"
             if is_heard[index]:
-                cause = f"the reader accepted a frame from it at {format_time(accepted_us[index])}"
+                cause = f"the reader accepted frames from it from {format_time(accepted_us[index])}"
             detail = f"is gone from {format_time(start_us)} until now, although {cause}"
             log.add(end_us, ViolationKind.GONE_WHILE_CONNECTED, reader, owner, detail)
 
