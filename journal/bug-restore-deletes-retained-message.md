@@ -11,3 +11,7 @@
   that, and it has mostly left the ring. Superseding only within a session would retain one message for each boot and recipient.
 - **Cost:** one more retained message for each recipient and lost disk.
 - **Tests:** `test_message_of_another_disk_does_not_displace_a_retained_one`, `test_message_of_a_wiped_disk_outlasts_a_whole_ring_of_the_next`.
+
+A restored disk keeps its chain, so a ring of its messages can still supersede one of the lost disk that no relay had. A node that hears such a message,
+and has passed its number without it, now writes `FORK`, so the readers get a reset notice. Its recipient delivers it if it hears it itself.
+Test: `test_message_that_a_restored_senders_ring_has_superseded_gives_a_notice`.

@@ -57,4 +57,4 @@ one is the first limit below. In 10 runs with 160 to 290 messages of a sender, e
   dozens of other differences.
 - A converted message that no relay has after the usual timeout gets a gap notice even while its sender is heard. It follows late.
 - As after any restart, a reader can get a gap notice for evicted messages that were all addressed to others.
-- The key that a walk-in's message carried is dropped. If its identity reached no other node, the message waits for that walk-in.
+- The key that a walk-in's message carried, and the last message to each recipient, were dropped [at first](bug-upgrade-drops-last-message.md).

@@ -504,6 +504,7 @@ class NodeState:
         self.presence.note_alive((sender,), sent_us, now_us)
         is_below_ring = store.is_below_ring(message)
         if is_below_ring and not (store.may_retain(message) or self._inbox.can_deliver(message)):
+            self._inbox.note_superseded_message(message)
             return
         merged = store.add_message(message)
         store.note_created(message, sent_us)
