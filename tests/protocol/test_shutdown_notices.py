@@ -105,3 +105,17 @@ def test_walk_in_times_out_by_its_evidence(dee, ben, timeline, age_s, state):
     assert ben.view_owner(dee).state is OwnerState.CATCHING_UP
     timeline.advance(ben.grid.catch_up_us / SECOND_US)
     assert ben.view_owner(dee).state == state
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_notice_dates_a_last_position_of_its_boot(ana, ben, timeline, has_restarted):
+    ben.synchronize_clocks(ana)
+    timeline.advance(100)
+    ana.write_position(45)
+    timeline.advance(200)
+    if has_restarted:
+        ana.restart()
+    ana.state.end_session(ana.now_us)
+    ben.merge_records(ana.get_cell(ana, END), age_s=1)
+    age_us = ben.view_owner(ana).last_known[POSITION].value_age_us
+    assert age_us is None if has_restarted else 201 * SECOND_US <= age_us <= 232 * SECOND_US
