@@ -4,7 +4,7 @@ import pytest
 
 from cellmesh.node.writes import RosterWrite, StatusWrite
 from cellmesh.protocol.access.slots import SlotKind
-from cellmesh.protocol.core.records import REVOCATION, ROSTER
+from cellmesh.protocol.core.records import MEMBER, REVOCATION, ROSTER
 from cellmesh.protocol.core.revocations import open_revocation
 from cellmesh.protocol.core.roster import Roster
 from cellmesh.protocol.core.signed_cells import Entry
@@ -329,3 +329,63 @@ def test_checker_finds_a_delivery_on_a_former_channel(start_mesh):
     mesh.wait_until(lambda: mesh.get_owner("ben", "ben").member.channels == ("#crew",), 120)
     mesh.send_message("ana", "#all", "not for ben")
     assert {each.kind for each in mesh.finish().violations} == {"message_misdelivered"}
+
+
+def miss_addition_and_message(start_mesh, **flags):
+    """Return the sender's name at a reader that boots after both, and hears no identity alone."""
+    mesh = start_mesh(walk_in_names=("dev",))
+    mesh.apply_action("crash", ["ben"])
+    mesh.apply_action("start", ["dev"])
+    mesh.wait_until(lambda: mesh.get_owner("ridge", "dev"), 120)
+    mesh.send_message("dev", "#all", "help", **flags)
+    wait_for_text(mesh, "ana", "help")
+    mesh.apply_action("crash", ["dev"])
+    mesh.advance(200)
+    ridge = mesh.get_node("ridge")._gossip.relay
+    request_record = ridge.queue.request_record
+    ridge.queue.request_record = lambda record, *arguments: (
+        record.key == (4, MEMBER) or request_record(record, *arguments)
+    )
+    mesh.apply_action("crash", ["ana", "cho"])
+    mesh.apply_action("start", ["ben"])
+    wait_for_text(mesh, "ben", "help")
+    return mesh.read_inbox("ben")[-1].event.sender_name
+
+
+def test_call_of_an_unknown_radio_brings_its_name(start_mesh):
+    assert miss_addition_and_message(start_mesh, urgent=True) == "dev"
+
+
+class PlaceholderNameError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PlaceholderNameError, reason="journal/bug-added-radio-misnamed.md"
+)
+def test_routine_message_of_an_unknown_radio_brings_its_name(start_mesh):
+    name = miss_addition_and_message(start_mesh)
+    assert name in ("dev", "address-4")
+    if name != "dev":
+        raise PlaceholderNameError(name)
+
+
+class RevokedReaderError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(
+    strict=True, raises=RevokedReaderError, reason="journal/bug-revoked-radio-keeps-reading.md"
+)
+def test_revoked_radio_reads_nothing_that_is_sent_after_all_have_the_revocation(start_mesh):
+    mesh = start_mesh(duration_s=1200)
+    ignore_revocations(mesh, "cho")
+    change_roster(mesh, "revoke", "cho")
+    mesh.wait_until(lambda: mesh.get_owner("ben", "cho").is_revoked, 60)
+    mesh.send_message("ana", "#all", "before the key change")
+    mesh.advance(SWITCH_TIMEOUT_S)
+    mesh.send_message("ana", "#all", "after it")
+    assert mesh.finish().violations == []
+    assert "after it" not in list_texts(mesh, "cho")
+    if list_texts(mesh, "cho"):
+        raise RevokedReaderError

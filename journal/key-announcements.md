@@ -1,0 +1,59 @@
+# Getting the new key to every node
+
+## The problem
+
+A node that lacks a revocation at the key change is cut off, and only announcements reach it. Model testers found three cases in which
+that lasted for 15 to 100 minutes: a crew that returned behind a radio that does not relay, a chain of four repeaters at a duty cycle of 1%,
+and ten revocations in a row in a canyon. A trace of the first showed the cause. The crew cannot adopt the mesh clock without the key, so its
+slots have a fixed phase against the announcer's, and in some phases every window meets a turn of the crew's own repeater.
+
+## Answers
+
+Seconds until the whole crew has three revocations, in process, over 6 to 10 seeds. 1,500 is the limit of a run.
+
+| Version | Crew of 3 | Crew of 8, one revocation |
+|---|---|---|
+| 0.5.0's: fragments in the own windows, with waits that double | 250 to 1,500 (3 of 6 at the limit) | Not run |
+| The whole record, from the own slot nearest to the other clock's window | 64 to 224 | 66 to 1,500 (4 of 8): it meets that crew's reports |
+| Exactly at the other clock's window; passes of long frames and of fragments alternate | 68 to 370 | 64 to 470 |
+| The same with a token bucket in place of the doubling | 48 to 330 | Not recorded |
+| A third of the frames in the own windows, and near nodes first | 46 to 450 | 50 to 300 |
+| **The same after a wait of two laps, with a larger burst** | 76 to 348 | Not run |
+
+The own windows came from soak seed 9107422. One radio with the old key stood among busy radios with the new one, so the quiet
+time was not that of its clock. There, heard answers had also spent the relays' budget for turns. So a node has two budgets: one for all that it
+sends, and one for the answers that it sends or hears. Each node that joins the key refunds both, which a revoked radio cannot feign.
+The refund changed one of eight runs, from 458 to 398 s.
+
+Rejected on paper: to keep the old key for a while after learning of a revocation late. The record would then travel by push, but a returning
+radio would resend the mesh's new data under the stolen key.
+
+## The time of the change
+
+It was a catch-up time after the signature, about 120 to 175 s in a small mesh. Ten revocations in 30 s were ten growing records, 1.9 kB in all.
+Now the delay is always 300 s. A revocation within the first 150 s of the last takes its cell and its time, so it replaces that one in every queue.
+On a single path the record has the priority of a call for help, behind the calls.
+
+| Case | 0.5.0 | Now |
+|---|---|---|
+| Ten revocations in a row in a canyon of 47 nodes | Split for 15 to 35 minutes | No false gone report; a call takes 9 s |
+| 14 revocations, one in 20 minutes | 641 false gone pairs | None; 10 s |
+| The last of four repeaters and their radios at 1% has the record | 1,480 to 3,588 s | DUTY s |
+| A crew signs three while cut off; the last node of a valley of 42 radios, after the heal | 64 to 194 s | 48 to 76 s, before the wait of two laps |
+| The same in a canyon of 40 radios | 204 to 354 s | 246 to 542 s |
+
+## Cost
+
+- A stolen radio reads and forges for the documented 300 s in every mesh. In a small one that was about half.
+- A late revocation crosses a canyon more slowly in these few runs. The slowest spent 224 s on the way from the crew to the first repeater.
+- A long answer jams one turn of the other clock. A revoked radio that keeps sending costs its neighbourhood one more turn's airtime in eight laps.
+
+## Why rosters do not converge in the fault search
+
+SOAK
+
+## Open
+
+- Over a link that delivers a quarter of the frames, the budget ends before the record is whole. In soak seed 9100678, the revoked
+  radio had been the bridge, and the two groups were still apart after 700 s.
+- A late revocation crosses a hop in about 25 s, since a turn holds only part of it.
