@@ -6,5 +6,8 @@
 - **Cause:** paho ignores that limit. Clearing `send/ID` was required, and any refusal ended the connection.
 - **Fix:** The gateway keeps its own window. A request that it may not clear is remembered, so that its repeats stay harmless. A refusal's
   log line names the topic.
-- **Also:** SIGTERM during paho's thread start ended in a traceback, which made `test_tls_and_password` fail once.
-- **Test:** `test_receive_maximum_is_respected`, `test_request_topic_may_be_read_only`.
+- **Also:** SIGTERM once ended in a traceback, during paho's thread start, and once hung the exit of a test. Its `KeyboardInterrupt` arrives at any
+  point, presumably with a lock held that paho's thread then needs. Guarding the start was the first fix, and missed the hang. The gateway now runs in
+  a thread that no signal interrupts, and the broker publishes the will when the socket closes.
+- **Test:** `test_receive_maximum_is_respected`, `test_request_topic_may_be_read_only`,
+  `test_signal_does_not_interrupt_the_thread_of_a_gateway`.

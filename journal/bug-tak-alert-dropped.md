@@ -13,4 +13,4 @@
   (`KEPT_EVENTS`), ATAK sends an alert once, with a stale time of 10 s (`EmergencyManager`), and neither has a request for a repeat. taky also routes a
   translated broadcast to a user named "All Chat Rooms", so no client of taky gets it.
 - **Test:** `tests/gateways/test_tak_delivery.py`. `test_alert_from_while_the_gateway_was_stopped_reaches_the_mesh` is the expected failure, and
-  asserts the notice.
+  asserts the notice. `test_broadcast_with_a_translated_room_name_passes_taky` is the other.

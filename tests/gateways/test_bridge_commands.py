@@ -6,11 +6,12 @@ import signal
 import sqlite3
 import subprocess
 import sys
+import threading
 
 import pytest
 from yarl import URL
 
-from cellmesh.cli.gateway import _run_until_terminated, gateway_command
+from cellmesh.cli.gateway import _run_in_thread, _run_until_terminated, gateway_command
 from cellmesh.errors import InputError
 from cellmesh.gateways.bridge.bridge import open_bridge, parse_server_url
 from cellmesh.gateways.follower import locate_node
@@ -71,6 +72,26 @@ def test_missing_extra_is_named(tmp_path, kind, module):
     result = subprocess.run([*command, "--node", "base"], capture_output=True, text=True)
     assert result.returncode == 2
     assert f"install cellmesh with its extra `{kind}`" in result.stderr
+
+
+def test_signal_does_not_interrupt_the_thread_of_a_gateway():
+    interrupted_event, finished_event = threading.Event(), threading.Event()
+
+    def serve():
+        signal.raise_signal(signal.SIGUSR1)
+        interrupted_event.wait()
+        finished_event.set()
+
+    handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            _run_in_thread(serve)
+    finally:
+        signal.signal(signal.SIGUSR1, handler)
+    interrupted_event.set()
+    assert finished_event.wait(120)
+    with pytest.raises(ZeroDivisionError):
+        _run_in_thread(lambda: 1 / 0)
 
 
 def test_sigterm_ends_a_gateway_whose_wake_up_socket_is_full():

@@ -61,5 +61,6 @@ def test_tak_user_gets_every_message(tmp_path):
             crash_and_restart(rng, mesh, gateway, server)
         with TakUser(server) as user:
             user.wait_for_chat(TEXTS[-1])
-            user.wait_until(lambda: len(user.list_chat_texts()) >= len(TEXTS))
-            assert sorted(text[-7:] for text in user.list_chat_texts()) == TEXTS
+            notice = "The gateway was disconnected"
+            texts = [text[-7:] for text in user.list_chat_texts() if not text.startswith(notice)]
+            assert texts == TEXTS

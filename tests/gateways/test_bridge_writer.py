@@ -94,8 +94,8 @@ def test_time_in_the_queue_is_labelled_and_cuts_no_text(stub_node, bridge):
     add_message(bridge, "Hold")
     add_message(bridge, longest_text)
     first, notice, second = wait_for_texts(stub_node, 3)
-    assert first.startswith("[delayed 5 h ") and first.endswith(" min] Hold")
-    assert notice.startswith("[cellmesh] The next message was delayed 5 h")
+    assert first.startswith("[delayed up to 5 h ") and first.endswith(" min] Hold")
+    assert notice.startswith("[cellmesh] The next message was delayed up to 5 h")
     assert second == longest_text
 
 

@@ -2,11 +2,14 @@
 
 import json
 import resource
+import time
 
 import pytest
 from msgspec.structs import replace
 
 from cellmesh.client.model import LateCells
+from cellmesh.gateways.bridge.items import ServerContact
+from cellmesh.gateways.bridge.store import BridgeStore
 from tests.support.live_mesh import wait_until
 from tests.support.mqtt_client import MqttClient
 from tests.support.scripted_servers import ScriptedBroker, encode_publication
@@ -81,6 +84,19 @@ def test_full_disk_delays_only_the_acknowledgement(stub_node, broker, gateway):
     broker.accept_connection(True, encode_request("One more engine", 1, is_duplicate=True))
     wait_until(lambda: broker.acknowledged_ids)
     assert len({each.idempotency_key for each in list_sent_messages(stub_node, broker)}) == 1
+
+
+def test_only_a_request_from_the_outage_is_labelled_as_delayed(stub_node, broker):
+    path = stub_node.data_directory / "gateways" / "mqtt-0.sqlite"
+    store = BridgeStore(path, lambda: True)
+    store.set_record("server_contact", ServerContact(time.time() - 7200))
+    store.flush()
+    with BridgeGateway("mqtt", stub_node.data_directory, "base", broker.url, "--prefix", "m"):
+        broker.accept_connection(True, encode_request("Hold", 1))
+        wait_until(lambda: "m/status" in broker.payloads)
+        broker.send_data(encode_request("Go", 2))
+        first, second = list_sent_messages(stub_node, broker)
+    assert (first.text[:19], second.text) == ("[delayed up to 2 h ", "Go")
 
 
 def test_repeat_in_another_form_is_sent_once(stub_node, broker, gateway):

@@ -90,6 +90,17 @@ def test_alert_from_while_the_gateway_was_stopped_reaches_the_mesh(stub_node, ta
         raise MessageLostError
 
 
+@pytest.mark.xfail(strict=True, raises=MessageLostError, reason="taky routes by the room's name")
+def test_broadcast_with_a_translated_room_name_passes_taky(stub_node, taky):
+    with start_gateway(stub_node, taky), TakUser(taky) as user:
+        user.wait_for_marker("ridge")
+        user.send_chat("Weg frei", room_name="Alle Chaträume")
+        user.send_gateway_chat("#all: end")  # The documented alternative.
+        wait_until(lambda: stub_node.sent_messages and "end" in stub_node.sent_messages[-1].text)
+    if len(stub_node.sent_messages) == 1:
+        raise MessageLostError
+
+
 def test_repeat_of_a_refused_alert_is_sent(stub_node, server):
     def refuse_message(request):
         if isinstance(request, requests.SendMessage):

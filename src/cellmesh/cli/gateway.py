@@ -4,7 +4,8 @@ import contextlib
 import logging
 import math
 import signal
-from collections.abc import Coroutine, Iterator
+import threading
+from collections.abc import Callable, Coroutine, Iterator
 from datetime import datetime
 from pathlib import Path
 
@@ -18,6 +19,7 @@ from cellmesh.live.log_handler import NonBlockingHandler
 PORT_RANGE = click.IntRange(0, 65535)
 INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 TIME = click.DateTime(["%Y-%m-%d", "%Y-%m-%d %H:%M", "%Y-%m-%dT%H:%M:%S", "%Y-%m-%dT%H:%M:%S%z"])
+SIGNAL_POLL_INTERVAL_S = 0.5  # A signal that another thread receives wakes no wait.
 PORT_HELP = "0 selects a free port."
 
 
@@ -173,7 +175,7 @@ def serve_mqtt(
     settings = create_settings(locator, url_text, password, prefix)
     with contextlib.suppress(KeyboardInterrupt), open_bridge(locator, "mqtt") as bridge:
         click.echo(f"Publishing {settings.prefix}/# to {settings.url}")
-        serve_broker(bridge, settings)
+        _run_in_thread(lambda: serve_broker(bridge, settings))
 
 
 @gateway_command.command("export")
@@ -219,6 +221,24 @@ def _require_extra(name: str) -> Iterator[None]:
         raise InputError(
             f"this gateway needs the module {error.name}; install cellmesh with its extra `{name}`"
         ) from error
+
+
+def _run_in_thread(function: Callable[[], None]) -> None:
+    """A `KeyboardInterrupt` inside `function` could leave a lock held, and the exit would hang."""
+    errors: list[Exception] = []
+
+    def run_function() -> None:
+        try:
+            function()
+        except Exception as error:
+            errors.append(error)
+
+    thread = threading.Thread(target=run_function, daemon=True)
+    thread.start()
+    while thread.is_alive():
+        thread.join(SIGNAL_POLL_INTERVAL_S)
+    if errors:
+        raise errors[0]
 
 
 def _run_until_terminated(coroutine: Coroutine[None, None, None]) -> None:

@@ -106,13 +106,13 @@ def describe_delay(message: InboxMessage) -> str | None:
     if message.delay_s is None:
         warnings.append("send time unknown")
     elif message.delay_s >= MIN_REPORTED_DELAY_S:
-        warnings.append(format_delay(message.delay_s))
+        warnings.append(f"delayed {format_duration(message.delay_s)}")
     return ", ".join(warnings) or None
 
 
-def format_delay(delay_s: float) -> str:
-    hours, minutes = divmod(math.ceil(delay_s / 60), 60)
-    return f"delayed {hours} h {minutes} min" if hours else f"delayed {minutes} min"
+def format_duration(duration_s: float) -> str:
+    hours, minutes = divmod(math.ceil(duration_s / 60), 60)
+    return f"{hours} h {minutes} min" if hours else f"{minutes} min"
 
 
 def format_timestamp(timestamp: float | None) -> str | None:

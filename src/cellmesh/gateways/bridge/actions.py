@@ -8,8 +8,7 @@ from cellmesh.client import NodeClient, RequestRefusedError
 from cellmesh.client.model import MAX_SENT_MESSAGE_COUNT, CellWrite, NodeInfo, NodeView, SentMessage
 from cellmesh.client.places import get_place_cells, get_version_order
 from cellmesh.gateways.bridge.items import Message, PlaceDeletion, PlaceWrite, Request
-from cellmesh.gateways.presentation import MIN_REPORTED_DELAY_S, NOTICE_PREFIX, format_delay
-from cellmesh.protocol.values import MAX_MESSAGE_SIZE_BYTES
+from cellmesh.gateways.delay_label import add_delay_label
 
 # The API has one error code for all refusals. These end by themselves.
 TEMPORARY_REFUSAL_TEXTS = ("the ring is full", "the node is shutting down")
@@ -78,19 +77,11 @@ def _is_place_replaced(own_view: NodeView, write: CellWrite) -> bool:
 
 
 def _send_request(node: NodeClient, request: Request, message: Message) -> SentMessage:
-    """A reader's `delay_s` starts at the node, so a label reports the time before that."""
     delay_s = 0 if request.queued_at is None else time.time() - request.queued_at
-    is_valid = message.text.strip() and len(message.text.encode()) <= MAX_MESSAGE_SIZE_BYTES
-    if delay_s >= MIN_REPORTED_DELAY_S and is_valid:
-        labelled_text = f"[{format_delay(delay_s)}] {message.text}"
-        if len(labelled_text.encode()) <= MAX_MESSAGE_SIZE_BYTES:
-            message = replace(message, text=labelled_text)
-        elif sent_message := _find_message(node, request.request_id):
-            return sent_message
-        else:
-            text = f"{NOTICE_PREFIX} The next message was {format_delay(delay_s)}."
-            _send_message(node, Message(message.recipient, text), f"{request.request_id}/delay")
-    return _send_message(node, message, request.request_id)
+    text, notice = add_delay_label(message.text, delay_s)
+    if notice and not _find_message(node, request.request_id):
+        _send_message(node, Message(message.recipient, notice), f"{request.request_id}/delay")
+    return _send_message(node, replace(message, text=text), request.request_id)
 
 
 def _send_message(node: NodeClient, message: Message, key: str) -> SentMessage:

@@ -9,6 +9,7 @@ from google.protobuf.message import DecodeError
 
 from cellmesh.client import NodeClient, RequestRefusedError, UnavailableError
 from cellmesh.client.model import CellWrite, SentMessage
+from cellmesh.gateways.delay_label import add_delay_label
 from cellmesh.gateways.meshtastic.replies import add_label, create_idempotency_key
 from cellmesh.gateways.meshtastic.schema import (
     BROADCAST_NODE_NUMBER,
@@ -56,23 +57,21 @@ class Outcome(NamedTuple):
     warning: str | None = None  # Set if the node did less than the packet requested.
 
 
-def execute_packet(
-    node: NodeClient,
-    packet: Any,
-    channels: Sequence[str] | None,
-    was_call_known: Callable[[str], bool],
-) -> Outcome:
-    """An error means that the `MeshPacket` had no known effect. `channels` are the handshake's.
+class PacketContext(NamedTuple):
+    channels: Sequence[str] | None  # Of the handshake.
+    max_delay_s: float  # Since the client sent the packet.
+    was_call_known: Callable[[str], bool]  # Whether the client can have known a `call_id` then.
 
-    `was_call_known` tells whether the client can have known a `call_id` when it sent the packet.
-    """
+
+def execute_packet(node: NodeClient, packet: Any, context: PacketContext) -> Outcome:
+    """An error means that the `MeshPacket` had no known effect."""
     port_number = packet.decoded.portnum
     if command := parse_command(packet):
         if command.name == "clear":
-            return Outcome(_clear_call(node, was_call_known))
-        return _execute_command(node, packet, command, channels)
+            return Outcome(_clear_call(node, context.was_call_known))
+        return _execute_command(node, packet, command, context)
     if port_number in TEXT_PORT_NUMBERS:
-        message = _send_text(node, packet, channels)
+        message = _send_text(node, packet, context)
         is_limited = port_number == PortNumber.ALERT_APP and not message.urgent
         return Outcome(message, ALERT_LIMIT_WARNING if is_limited else None)
     if port_number == PortNumber.WAYPOINT_APP:
@@ -98,18 +97,20 @@ def _clear_call(node: NodeClient, was_call_known: Callable[[str], bool]) -> Cell
 
 
 def _execute_command(
-    node: NodeClient, packet: Any, command: TextCommand, channels: Sequence[str] | None
+    node: NodeClient, packet: Any, command: TextCommand, context: PacketContext
 ) -> Outcome:
     if command.name == "order":
-        recipient, key = _get_recipient(node, packet, channels), create_idempotency_key(packet.id)
-        return Outcome(node.send_message(recipient, command.text, key, confirm=True))
+        recipient = _get_recipient(node, packet, context.channels)
+        text = _report_delay(node, recipient, command.text, context.max_delay_s)
+        key = create_idempotency_key(packet.id)
+        return Outcome(node.send_message(recipient, text, key, confirm=True))
     text = shorten_text(command.text, MAX_EMERGENCY_SIZE_BYTES)
     write = node.set_emergency(text)
     if text == command.text:
         return Outcome(write)
     try:  # A call for help is not refused for its length.
         try:
-            recipient = _get_recipient(node, packet, channels)
+            recipient = _get_recipient(node, packet, context.channels)
         except PacketRefusedError:  # Every radio sees the emergency anyway.
             recipient = _get_channel(node, 0, None)
         for part in _split_text(command.text):
@@ -161,7 +162,7 @@ def _write_waypoint(node: NodeClient, packet: Any) -> CellWrite:
     return node.set_place(name, [position], category, waypoint.description, waypoint.id or None)
 
 
-def _send_text(node: NodeClient, packet: Any, channels: Sequence[str] | None) -> SentMessage:
+def _send_text(node: NodeClient, packet: Any, context: PacketContext) -> SentMessage:
     payload = packet.decoded.payload
     if len(payload) > MAX_MESSAGE_SIZE_BYTES:
         raise PacketRefusedError(
@@ -174,10 +175,22 @@ def _send_text(node: NodeClient, packet: Any, channels: Sequence[str] | None) ->
             f"the reaction has reply_id={packet.decoded.reply_id}, which is no message that this "
             "node has; send the answer as a text",
         )
-    recipient, key = _get_recipient(node, packet, channels), create_idempotency_key(packet.id)
+    recipient = _get_recipient(node, packet, context.channels)
+    key = create_idempotency_key(packet.id)
     if packet.decoded.portnum == PortNumber.ALERT_APP:
-        return _send_alert(node, recipient, payload.decode(), text, key)
+        alert_text = _report_delay(node, recipient, payload.decode(), context.max_delay_s)
+        fallback_text = add_delay_label(text, context.max_delay_s).text
+        return _send_alert(node, recipient, alert_text, fallback_text, key)
+    text = _report_delay(node, recipient, text, context.max_delay_s)
     return node.send_message(recipient, text, key)
+
+
+def _report_delay(node: NodeClient, recipient: str, text: str, max_delay_s: float) -> str:
+    """Return the text to send next."""
+    text, notice = add_delay_label(text, max_delay_s)
+    if notice:
+        node.send_message(recipient, notice)
+    return text
 
 
 def _get_recipient(node: NodeClient, packet: Any, channels: Sequence[str] | None) -> str:

@@ -27,6 +27,12 @@ class ClientConnection(io.RawIOBase):
         # The latest `time.monotonic` at which the stream had not ended. The time at which its end
         # is read is only an upper bound, since this process may have been paused.
         self.last_open_time_s = -math.inf
+        self._start_time_s = time.monotonic()
+
+    @property
+    def max_input_age_s(self) -> float:
+        """An upper bound on the time for which the last input has waited on this connection."""
+        return time.monotonic() - max(self._start_time_s, self.last_open_time_s)
 
     def readable(self) -> bool:
         return True

@@ -27,6 +27,7 @@ from cellmesh.gateways.follower import (
 from cellmesh.gateways.meshtastic.backlog import Backlog, EntryId, ReadState
 from cellmesh.gateways.meshtastic.calls import CallReporter
 from cellmesh.gateways.meshtastic.commands import (
+    PacketContext,
     PacketRefusedError,
     Write,
     convert_errors_to_refusals,
@@ -281,18 +282,16 @@ class Session(NodeFollower):
     def _handle_packet(self, packet: Any, end_offset: int) -> None:
         if packet.decoded.portnum not in TEXT_PORT_NUMBERS:
             self._read_tracker.has_sent_command = True
+        context = PacketContext(
+            self._translator.channels,
+            self._connection.max_input_age_s,
+            functools.partial(self._was_call_known, end_offset),
+        )
         try:
             with convert_errors_to_refusals(), self.locator.connect() as node:
                 responses = answer_query(node, self._translator, packet)
                 write, warning = (
-                    execute_packet(
-                        node,
-                        packet,
-                        self._translator.channels,
-                        functools.partial(self._was_call_known, end_offset),
-                    )
-                    if responses is None
-                    else (None, None)
+                    execute_packet(node, packet, context) if responses is None else (None, None)
                 )
         except PacketRefusedError as error:
             logger.warning("Refused a packet: %s", error)

@@ -63,7 +63,6 @@ class BrokerConnection:
         # One for each unanswered request. Publications are answered in order (MQTT-4.6.0-2).
         self._reply_handlers: deque[ReplyHandler] = deque()
         self._window_size = WINDOW_SIZE
-        self._is_started = False
         self._failure: str | None = None
         self._client = client = Client(
             CallbackAPIVersion.VERSION2,
@@ -102,14 +101,12 @@ class BrokerConnection:
         if isinstance(stream := client.socket(), socket.socket):
             stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         client.loop_start()
-        self._is_started = True
         self._wait_for_replies()
 
     def close(self) -> None:
         """The broker then publishes the will."""
         self._client.disconnect(ReasonCode(PacketTypes.DISCONNECT, "Disconnect with will message"))
-        if self._is_started:  # A signal can interrupt the start, and the join would then fail.
-            self._client.loop_stop()
+        self._client.loop_stop()
 
     def subscribe(self, options_by_filter: Mapping[str, SubscribeOptions]) -> None:
         filters = [(self._prefix + k, v) for k, v in options_by_filter.items()]

@@ -84,8 +84,10 @@ class BrokerSession:
         feed.handle_change = self._wake_event.set
         with contextlib.closing(self._connection) as connection:
             connection.connect()
+            start_time = time.time()
             connection.subscribe(REQUEST_OPTIONS)
             self._list_retained_topics()
+            feed.record_contact(start_time)  # A request that follows "online" has not waited.
             is_complete = False
             while True:
                 self._wake_event.clear()

@@ -129,9 +129,11 @@ def _parse_request(client_request_id: str, payload: bytes) -> Request:
 
 
 def _parse_dismissal(payload: bytes) -> Dismissal:
-    if not payload.startswith(b"{"):
-        return Dismissal(payload.decode(errors="replace"))
     try:
-        return msgspec.json.decode(payload, type=Dismissal)
-    except (ValueError, msgspec.DecodeError) as error:
+        if payload.startswith(b"{"):
+            return msgspec.json.decode(payload, type=Dismissal)
+    except msgspec.ValidationError as error:
         raise InputError(f"invalid request: {error}") from error
+    except (ValueError, msgspec.DecodeError):
+        pass  # A name may start with a brace.
+    return Dismissal(payload.decode(errors="replace"))
