@@ -135,6 +135,20 @@ class Inbox:
         if not (cursor.is_forked and fork.value in cursor.passed_numbers):
             self._add_reset(fork.owner, cursor, fork.value)
 
+    def note_superseded_message(self, message: Message) -> None:
+        """Take one that is below the ring. If its number has passed without it, a disk was lost."""
+        cursor = self._get_cursor(message.owner)
+        is_complete = max(len(cursor.passed_numbers), len(cursor.gaps)) < MAX_CURSOR_LIST_SIZE
+        if (
+            is_complete
+            and cursor.tip is not None
+            and cursor.tip[1] >= message.number
+            and min(cursor.tip_stamp, message.stamp) >= 0
+            and message.owner not in self._directory.revoked_addresses
+            and not self._has_passed(cursor, message)
+        ):
+            self._cross_fork(cursor, message)
+
     def advance_cursor(self, sender: int, now_us: int) -> None:
         """Pass, and deliver, each message of `sender` that can."""
         cursor, ring = self._get_cursor(sender), self._store.rings.get(sender, {})
@@ -166,8 +180,7 @@ class Inbox:
             self.blocked_messages.pop(sender, None)
 
     def has_blocked_call(self, sender: int) -> bool:
-        blocked = self.blocked_messages.get(sender, ())
-        return any(each.is_urgent and self.is_addressed(each) for each in blocked)
+        return any(each.is_urgent for each in self.blocked_messages.get(sender, ()))
 
     def can_deliver(self, message: Message) -> bool:
         """Return whether `message` is for this reader, is readable, and is not in the inbox."""
@@ -378,6 +391,7 @@ class Inbox:
         fork, session_id = self._store.cells[FORK][message.owner], message.session_id
         is_noticed = (
             session_id in cursor.passed_numbers
+            or self._precedes_noticed_loss(cursor, message)
             or (
                 fork is not None
                 and fork.stamp >= message.stamp
@@ -392,6 +406,15 @@ class Inbox:
         if not (is_noticed and cursor.reset_sessions) and session_id not in cursor.reset_sessions:
             self._add_reset(message.owner, cursor, session_id)
             self._publish_record(Cell(message.owner, FORK, message.stamp, session_id))
+
+    def _precedes_noticed_loss(self, cursor: Cursor, message: Message) -> bool:
+        loss = self._store.cells[LOSS][message.owner]
+        return (
+            loss is not None
+            and message.stamp <= loss.stamp < cursor.tip_stamp
+            and cursor.tip is not None
+            and cursor.tip[0] in cursor.reset_sessions
+        )
 
     def _add_reset(self, sender: int, cursor: Cursor, session_id: int) -> None:
         if session_id not in cursor.reset_sessions:
