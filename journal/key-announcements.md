@@ -38,7 +38,7 @@ On a single path the record has the priority of a call for help, behind the call
 |---|---|---|
 | Ten revocations in a row in a canyon of 47 nodes | Split for 15 to 35 minutes | No false gone report; a call takes 9 s |
 | 14 revocations, one in 20 minutes | 641 false gone pairs | None; 10 s |
-| The last of four repeaters and their radios at 1% has the record | 1,480 to 3,588 s | DUTY s |
+| The last of four repeaters and their radios at 1% has the record | 1,480 to 3,588 s | 350 to 742 s |
 | A crew signs three while cut off; the last node of a valley of 42 radios, after the heal | 64 to 194 s | 48 to 76 s, before the wait of two laps |
 | The same in a canyon of 40 radios | 204 to 354 s | 246 to 542 s |
 
@@ -50,7 +50,7 @@ On a single path the record has the priority of a call for help, behind the call
 
 ## Why rosters do not converge in the fault search
 
-SOAK
+Not yet traced.
 
 ## Open
 

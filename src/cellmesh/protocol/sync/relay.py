@@ -462,6 +462,17 @@ class Relay:
             previous = (header.session_id, header.number - 1)
             link = previous if header.skip_count else next(iter(header.links), None)
 
+    def _attach_identity(self, body: FrameBody, update: Update) -> tuple[Update, ...]:
+        """A reader shows an urgent message at once, under a placeholder if it lacks the name."""
+        record = update.content
+        if not (isinstance(record, Message) and record.is_urgent and record.body is not None):
+            return ()
+        identity = self._state.store.cells[MEMBER][record.owner]
+        updates = (each for each in body.items if isinstance(each, Update))
+        if identity is None or any(identity in (x.content, *x.attachments) for x in updates):
+            return ()
+        return (update._replace(attachments=(identity, *update.attachments)),)
+
     def _add_items(
         self,
         body: FrameBody,
@@ -477,7 +488,10 @@ class Relay:
             update = create_update(self._state, item.record)
             item_reserve_bits = 0 if purpose and not index else reserved_bits
             item_purpose = None if item.is_pushed else purpose
-            if body.add_item(update, item_purpose, item_reserve_bits):
+            if any(
+                body.add_item(each, item_purpose, item_reserve_bits)
+                for each in (*self._attach_identity(body, update), update)
+            ):
                 item.offset = 0
                 self.queue.note_send(item, 1)
                 if isinstance(item.record, Message):
