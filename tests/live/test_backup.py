@@ -30,10 +30,14 @@ def list_sent_texts(mesh):
         return [message.text for message in ana.list_sent_messages()]
 
 
+def describe_items(items):
+    return ["reset" if getattr(item, "is_reset", False) else item.text for item in items]
+
+
 def wait_for_inbox(mesh, expected_texts):
     with mesh.connect("ben") as ben:
         wait_until(lambda: len(ben.read_inbox()) >= len(expected_texts))
-        assert [item.text for item in ben.read_inbox()] == expected_texts
+        assert describe_items(ben.read_inbox()) == expected_texts
 
 
 @pytest.mark.parametrize(

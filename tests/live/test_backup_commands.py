@@ -23,7 +23,13 @@ from cellmesh.live.mesh_directory import verify_restore_complete
 from cellmesh.live.wall_clock import read_lead_s
 from cellmesh.simulation.forking import fork_process
 from cellmesh.storage.sqlite import DATABASE_NAME, LOG_NAME
-from tests.live.test_backup import extract_release, list_sent_texts, send_text, wait_for_inbox
+from tests.live.test_backup import (
+    describe_items,
+    extract_release,
+    list_sent_texts,
+    send_text,
+    wait_for_inbox,
+)
 from tests.live.test_restored_cells import read_cells, write_cells
 from tests.storage.test_damaged_copies import read_files
 from tests.support.live_mesh import LiveMesh, wait_until, write_test_scenario
@@ -137,9 +143,10 @@ def test_running_mesh_is_backed_up_and_restored(live_mesh, tmp_path, is_director
     send_text(live_mesh, "after the restore")
     expected_texts = ["delivered", "pending", "after the restore"]
     assert list_sent_texts(live_mesh) == expected_texts
+    expected_texts.insert(-1, "reset")
     wait_for_inbox(live_mesh, expected_texts)
     with live_mesh.connect("ben") as ben:
-        assert [item.text for item in ben.read_inbox(kept_item.cursor)] == expected_texts[1:]
+        assert describe_items(ben.read_inbox(kept_item.cursor)) == expected_texts[1:]
         with pytest.raises(RequestRefusedError, match="read again from 0"):
             ben.read_inbox(lost_item.cursor)
 

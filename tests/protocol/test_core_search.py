@@ -6,8 +6,10 @@ Only "ana" writes. A history ends with a heal, in which the nodes exchange all t
 import random
 import sys
 
+import msgspec
 import pytest
 
+from cellmesh.protocol.core.outbox import RESTORED_KEY
 from cellmesh.protocol.core.records import Message
 from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.effects import (
@@ -132,7 +134,9 @@ class History:
     def lose_disk(self, name):
         is_restored = name in self.snapshots and self.rng.random() < 0.7
         records, inbox = self.snapshots[name] if is_restored else ({}, [])
-        self.log.append(f"{name} loses its disk: {is_restored=}")
+        if is_restored and name == "ana" and len(self.log) % 2:  # As after `cellmesh restore`.
+            records = records | {RESTORED_KEY: msgspec.msgpack.encode(True)}
+        self.log.append(f"{name} loses its disk: {is_restored=} {RESTORED_KEY in records=}")
         self.restart_node(name, records)
         self.inboxes[name] = list(inbox)
         self.lost_disk_names.add(name)

@@ -3,8 +3,10 @@
 import random
 import string
 
+import msgspec
 import pytest
 
+from cellmesh.protocol.core.outbox import RESTORED_KEY
 from cellmesh.protocol.core.records import FORK, LOSS
 from cellmesh.protocol.values import RING_SIZE
 from tests.support.inbox_events import describe_events
@@ -279,3 +281,37 @@ def test_message_that_a_restored_senders_ring_has_superseded_gives_a_notice(
     ridge.merge_records(lost)
     ben.receive_all(ridge)
     assert ben.take_inbox_entries() == ["reset"]
+
+
+def restore_with_marker(node, snapshot, is_clock_set=True):
+    node.timeline.advance(10)
+    node.boot(snapshot | {RESTORED_KEY: msgspec.msgpack.encode(True)}, is_clock_set)
+    return node
+
+
+@pytest.mark.parametrize("is_clock_set", [False, True])
+@pytest.mark.parametrize("has_common_message", [False, True])
+def test_known_restore_gives_one_notice_before_the_next_message(
+    ana, ben, has_common_message, is_clock_set
+):
+    if has_common_message:
+        assert ben.deliver_records(ana.send_message("ben", "common")) == ["common"]
+    snapshot = ana.take_snapshot()
+    ana.send_message("ben", "lost")
+    later_id = restore_with_marker(ana, snapshot, is_clock_set).send_message("ben", "later").id
+    ana.synchronize_clocks(ben)
+    assert ben.receive_frame(ana, [ana.state.store.get_record(later_id)])
+    assert ben.take_inbox_entries() == ["reset", "later"]
+    ana.restart().synchronize_clocks(ben)
+    assert ben.receive_frame(ana, [ana.send_message("ben", "last")])
+    assert ben.take_inbox_entries() == ["last"]
+
+
+def test_message_after_a_known_restore_supersedes_none_of_the_lost_disk(ana, ben, ridge):
+    common = ana.send_acknowledged_message("cho", "common")
+    snapshot = ana.take_snapshot()
+    lost = [ana.send_acknowledged_message(name, "lost") for name in ["ben"] + ["cho"] * RING_SIZE]
+    restore_with_marker(ana, snapshot)
+    ridge.merge_records(common, *lost, *(ana.send_message(name, "new") for name in ("cho", "ben")))
+    ben.receive_all(ridge)
+    assert "lost" in (each.split()[0] for each in ben.take_inbox_entries())

@@ -23,6 +23,7 @@ from cellmesh.live.legacy_watermark import Watermark, create_watermark, read_wat
 from cellmesh.live.messages import WriteId
 from cellmesh.live.views import parse_message_id
 from cellmesh.protocol.core.node_state import RECORD_FORMAT_KEY, RECORD_FORMAT_VERSION
+from cellmesh.protocol.core.outbox import RESTORED_KEY
 from cellmesh.protocol.effects import StoreRecord
 from cellmesh.protocol.provisioning import Provisioning
 from cellmesh.storage.conversion import convert_records
@@ -131,7 +132,10 @@ class NodeStore(SqliteStore):
             self._directory, self.settings.database_id, records, self.settings.manual_cells
         )
         recovered_records = self._cell_mirror.recover_records()
+        is_old_copy = is_restored or bool(self._cell_mirror.recovered_cells)
         if self._provisioning:
+            if is_old_copy:
+                recovered_records[RESTORED_KEY] = msgspec.msgpack.encode(True)
             public_key = self._provisioning.network.administrator_public_key
             recovered_records |= compute_revocation_records(
                 self._directory.parent.parent, public_key, records
@@ -144,7 +148,7 @@ class NodeStore(SqliteStore):
         write_id = records.get(_LAST_WRITE_ID_KEY, b"[-1, 0]")
         self.last_write_id = msgspec.json.decode(write_id, type=WriteId)
         self.client_status_time_us = int(records.get(_CLIENT_STATUS_TIME_KEY, -1))
-        if is_restored or self._cell_mirror.recovered_cells:
+        if is_old_copy:
             # The backup may lack the end of its last boot.
             self.settings.boot_ids = self.settings.boot_ids[:-1]
         boot_ids = (*self.settings.boot_ids, secrets.token_hex(4))

@@ -323,8 +323,10 @@ class Inbox:
             if not cursor.reset_sessions or (is_new_boot and cursor.tip_stamp < loss.stamp):
                 return True
         links = message.links
-        if len(links) < 2 or message.stamp < 0 or message.session_id in cursor.passed_numbers:
+        if not links or message.stamp < 0 or message.session_id in cursor.passed_numbers:
             return False
+        if len(links) == 1:  # A disk that knows of its restore starts a chain.
+            return links[0] == cursor.tip and message.chain_id != cursor.chain_id
         # An earlier notice can be of this loss only if the present disk has sent since the loss.
         sent, recovered = map(self._store.rings[message.owner].get, links[:2])
         has_sent = sent is not None and recovered is not None and sent.rank > recovered.rank

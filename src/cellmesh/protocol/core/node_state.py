@@ -281,6 +281,8 @@ class NodeState:
             self.presence.lagging_offset_us = clock.offset_us - jump_us
             self._owner.note_clock(was_set)
             self._outbox.note_clock(now_us)
+            if (loss_stamp := self._outbox.take_restore_bound(now_us)) is not None:
+                self._owner.report_loss(loss_stamp, now_us)
             self._update_unacknowledged()
         return jump_us
 

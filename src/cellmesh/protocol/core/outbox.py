@@ -31,6 +31,7 @@ from cellmesh.protocol.values import RING_SIZE, MessageId, WriteRefusedError
 SENT_KEY_PREFIX = "sent/"
 EXPIRED_KEY_PREFIX = "expired/"
 CHAIN_KEY = "chain"
+RESTORED_KEY = "restored"  # The host stores it if it knows that this disk is an old copy.
 
 
 class SentMessage(msgspec.Struct, array_like=True):
@@ -71,6 +72,11 @@ class Outbox:
         }
         new_chain = Chain(get_chain_id(context.session_id))
         self._chain: Chain = context.load_record(CHAIN_KEY, new_chain, Chain)
+        self._is_restored: bool = context.load_record(RESTORED_KEY, False)
+        if self._is_restored:  # The lost disk has used the same numbers for other messages.
+            self._chain.chain_id = new_chain.chain_id
+            if self._chain.last_sent:
+                context.store_record(CHAIN_KEY, self._chain)
         # By recipient: the number of this boot's last message to it, since the last other link.
         self._last_numbers: dict[int, int] = {}
         self._run_start: tuple[int, tuple[Link, ...]] | None = None  # Its number and its links.
@@ -199,6 +205,16 @@ class Outbox:
         stamps = (self._ring[link].stamp - 1 for link in self._sent)
         bound = max(recovered_stamp, self._clock.compute_stamp(now_us, SECOND_MS))
         return min((each for each in stamps if each >= recovered_stamp), default=bound)
+
+    def take_restore_bound(self, now_us: int) -> int | None:
+        """Return, once after a known restore, a stamp just below the messages of this boot."""
+        if not self._is_restored:
+            return None
+        self._is_restored = False
+        self._context.store_record(RESTORED_KEY, None)
+        session_id = self._context.session_id
+        stamps = (each.stamp - 1 for each in self._ring.values() if each.session_id == session_id)
+        return min(stamps, default=self._compute_next_stamp(now_us))
 
     def find_unproven_eviction(self) -> int | None:
         """Return the last stamp of a message whose predecessor is absent without proof.
