@@ -315,3 +315,15 @@ def test_message_after_a_known_restore_supersedes_none_of_the_lost_disk(ana, ben
     ridge.merge_records(common, *lost, *(ana.send_message(name, "new") for name in ("cho", "ben")))
     ben.receive_all(ridge)
     assert "lost" in (each.split()[0] for each in ben.take_inbox_entries())
+
+
+def test_gap_before_an_earlier_message_with_a_higher_number_reveals_a_restore(ana, ben, ridge):
+    snapshot = ana.take_snapshot()
+    *_, earlier = (ana.send_message("ben", "earlier") for _ in range(3))
+    assert ben.deliver_records(ana.restart(snapshot).send_message("ben", "later")) == ["later"]
+    ben.merge_records(earlier)
+    assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S) == [
+        "reset",
+        "gap 0-2",
+        "earlier (order unknown)",
+    ]

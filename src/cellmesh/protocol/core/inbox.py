@@ -229,9 +229,9 @@ class Inbox:
         )
         is_return = passed_number is not None and cursor.tip and cursor.tip[0] != session_id
         is_unrelated = passed_number is None and self._is_on_other_branch(cursor, message, number)
-        # A sender that continues from a recovered message may have lost higher numbers.
+        # A sender that has lost a disk may have lost higher numbers too.
         is_earlier = passed_number is None and 0 <= message.stamp < cursor.tip_stamp
-        if is_return or is_unrelated or hole.is_recovered or (is_earlier and cursor.reset_sessions):
+        if is_return or is_unrelated or hole.is_recovered or is_earlier:
             self._cross_fork(cursor, message)
         is_exact = passed_number is not None or hole.link == message.link
         gap = Gap(
