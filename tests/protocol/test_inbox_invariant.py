@@ -115,3 +115,11 @@ def test_reader_that_knew_no_message_of_a_revoked_sender_gets_a_gap_notice(ana, 
     messages = [ana.restart().send_message("ben", text) for text in "ab"]
     assert change_roster(ben, ana, revoked=(ana.address,)) == []
     assert ben.deliver_records(*reversed(messages)) == ["gap 0-2"]
+
+
+def test_notice_for_a_revoked_sender_spans_no_delivered_message(ana, cho, change_roster):
+    """The delivered one is of a channel that the reader has left."""
+    messages = [ana.send_message(name, "text") for name in ("#crew", "#all", "#crew")]
+    assert cho.deliver_records(*messages) == ["text"]
+    assert change_roster(cho, ana, revoked=(ana.address,)) == []
+    assert change_roster(cho, cho, channels=("#crew",)) == ["gap 1-1", "gap 3-3"]

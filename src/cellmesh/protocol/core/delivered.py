@@ -44,6 +44,15 @@ class DeliveredIds:
         block, bit = _locate_bit(message_id)
         return bool(self._masks.get(block, 0) & bit)
 
+    def find_previous_number(self, message_id: Key) -> int:
+        """Return the highest delivered number of the session below that of `message_id`, or 0."""
+        (sender, session_id, last_index), bit = _locate_bit(message_id)
+        for index in range(last_index, -1, -1):
+            mask = self._masks.get((sender, session_id, index), 0)
+            if mask := mask & bit - 1 if index == last_index else mask:
+                return index * BLOCK_SIZE + mask.bit_length() - 1
+        return 0
+
     def add_id(self, message_id: Key) -> None:
         """The record joins the sync of the inbox entry."""
         assert message_id not in self, f"{message_id=} is already in the inbox"

@@ -274,22 +274,19 @@ class Inbox:
     def _report_refused_messages(self, sender: int) -> None:
         """Give gap notices for a revoked sender's undelivered messages, which may be forged."""
         cursor, delivered_ids = self._cursors[sender], self._delivered_ids
-        messages = sorted(
-            (
-                each
-                for each in self._store.list_messages(sender)
-                if each.recipient in self.recipient_names and not self._is_in_gap(cursor, each)
-            ),
-            key=_get_rank,
-        )
-        runs = groupby(messages, lambda each: (each.session_id, each.key in delivered_ids))
-        for (session_id, is_delivered), run in runs:
-            if is_delivered:
-                continue
-            refused = sorted(run)
-            first, last = refused[0], refused[-1]
-            after_number = min(first.number - 1, cursor.passed_numbers.get(session_id, 0))
-            is_exact = session_id in cursor.passed_numbers
+        refused = [
+            each
+            for each in sorted(self._store.list_messages(sender), key=_get_rank)
+            if each.recipient in self.recipient_names
+            and not (each.key in delivered_ids or self._is_in_gap(cursor, each))
+        ]
+        # No notice spans a delivery.
+        runs = groupby(refused, lambda x: (x.session_id, delivered_ids.find_previous_number(x.key)))
+        for (session_id, delivered_number), run in runs:
+            first, last = min(messages := list(run)), max(messages)
+            passed_number = min(first.number - 1, cursor.passed_numbers.get(session_id, 0))
+            after_number = max(passed_number, delivered_number)
+            is_exact = session_id in cursor.passed_numbers or delivered_number > 0
             gap = Gap(last.chain_id, after_number, last.number, last.stamp, session_id)
             self._add_gap(sender, cursor, gap._replace(is_exact=is_exact))
             self._move_tip(cursor, last.link, last)
