@@ -15,7 +15,8 @@ from cellmesh.cli.main import main
 from cellmesh.client.model import Cell, LateCells, Version
 from cellmesh.errors import InputError
 from cellmesh.gateways.web.incident.log import IncidentLog
-from cellmesh.gateways.web.incident.store import Event, Fix, IncidentStore
+from cellmesh.gateways.web.incident.records import Event, Fix
+from cellmesh.gateways.web.incident.store import IncidentStore
 from cellmesh.gateways.web.radio_record import Sighting, merge_view
 from tests.support.gateways import get_json, open_node_page, run_gateway, send_request
 from tests.support.live_mesh import wait_until
@@ -26,12 +27,12 @@ ANA = create_view(1, "ana")
 
 @pytest.fixture
 def log(tmp_path):
-    return IncidentLog(IncidentStore(tmp_path / "incident.sqlite"), 2)
+    return IncidentLog(IncidentStore(tmp_path / "incident.sqlite"))
 
 
 def reopen_log(log):
     log.store.flush()
-    return IncidentLog(IncidentStore(log.store.path), 2)
+    return IncidentLog(IncidentStore(log.store.path))
 
 
 def record_view(log, view, is_streamed=False):

@@ -4,11 +4,13 @@ import hashlib
 import hmac
 import ipaddress
 from dataclasses import dataclass
+from pathlib import Path
 
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
 from cellmesh.errors import InputError
+from cellmesh.gateways.local_users import is_trusted_peer
 
 MIN_TOKEN_LENGTH = 16
 LOOPBACK_HOST_NAMES = frozenset({"localhost", "127.0.0.1", "::1"})
@@ -50,12 +52,14 @@ def is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
-def create_access_middleware(policy: AccessPolicy) -> Middleware:
+def create_access_middleware(policy: AccessPolicy, data_directory: Path) -> Middleware:
     @web.middleware
     async def check_access(request: web.Request, handler: Handler) -> web.StreamResponse:
         _check_host(request, policy)
         _check_origin(request)
-        if policy.token is not None:
+        if policy.token is None:
+            _check_user(request, data_directory)
+        else:
             _check_token(request, policy.token)
         return await handler(request)
 
@@ -86,6 +90,17 @@ def _check_origin(request: web.Request) -> None:
         raise web.HTTPForbidden(
             text="Requests from other origins are refused. Type the address into the browser."
         )
+
+
+def _check_user(request: web.Request, data_directory: Path) -> None:
+    addresses = [request.get_extra_info(name) for name in ("sockname", "peername")]
+    try:
+        if all(addresses) and is_trusted_peer(data_directory, *addresses):
+            return
+        reason = "Only the data directory's owner is served without a token"
+    except OSError as error:
+        reason = f"The connection's user is unknown ({error})"
+    raise web.HTTPForbidden(text=f"{reason}. Start the gateway with CELLMESH_PAGE_TOKEN.")
 
 
 def _check_token(request: web.Request, token: str) -> None:

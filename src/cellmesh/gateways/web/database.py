@@ -10,13 +10,19 @@ from cellmesh.errors import InputError
 
 @contextlib.contextmanager
 def open_database(
-    path: Path, format_version: int, table_definitions: Sequence[str]
+    path: Path,
+    format_version: int,
+    table_definitions: Sequence[str],
+    earlier_versions: Sequence[int] = (),
 ) -> Iterator[sqlite3.Connection]:
-    """Create whatever is missing: a restore of the data directory may replace the file."""
+    """Create whatever is missing: a restore of the data directory may replace the file.
+
+    A file of one of `earlier_versions` keeps its version, until the caller sets it.
+    """
     path.parent.mkdir(mode=0o700, exist_ok=True)
     with contextlib.closing(sqlite3.connect(path, timeout=1)) as database, database:
         (version,) = database.execute("PRAGMA user_version").fetchone()
-        if version not in (0, format_version):
+        if version not in (0, format_version, *earlier_versions):
             raise InputError(
                 f"{path} has format_version={version}; "
                 f"this program supports format_version={format_version}"

@@ -69,6 +69,7 @@ def encode_geojson(
                 "fix_time": format_timestamp(sighting.fix_at),
                 "last_heard_time": format_timestamp(sighting.heard_at),
                 "is_fix_age_minimum": sighting.is_fix_age_minimum,
+                "is_fix_age_maximum": sighting.is_fix_age_maximum,
                 "is_heard_age_minimum": sighting.is_heard_age_minimum,
                 "battery_percent": sighting.battery_percent,
                 "temperature_c": sighting.temperature_c,
@@ -119,7 +120,11 @@ def encode_gpx(
         )
         if sighting.heard_at and sighting.is_heard_age_minimum:
             summary += " or earlier"
-        if fix_time and sighting.is_fix_age_minimum:
+        if fix_time and sighting.is_fix_age_maximum:
+            summary += "; fix time unknown"
+            summary += "" if sighting.is_fix_age_minimum else f", {fix_time} or later"
+            fix_time = None
+        elif fix_time and sighting.is_fix_age_minimum:
             summary += f"; fix {fix_time} or earlier"
         if conflict_text := _describe_conflict(sighting):
             summary += f"; conflicting, probably older: {conflict_text}"
@@ -143,7 +148,9 @@ def _describe_state(sighting: Sighting, emergencies: Mapping[str, str]) -> str:
     texts = [sighting.state]
     if sighting.name in emergencies:
         texts.insert(0, f"EMERGENCY {emergencies[sighting.name]}".rstrip())
-    if sighting.state == "gone":
+    if sighting.is_revoked:
+        texts.append("revoked")
+    elif sighting.state == "gone":
         texts.append("shut down" if sighting.has_shut_down else "fell silent")
     if sighting.is_last_write_missing:
         texts.append("its last status or position has not arrived")

@@ -9,13 +9,16 @@ import msgspec
 from aiohttp import web
 
 from cellmesh.client import NodeClient, UnavailableError
-from cellmesh.client.model import CellWrite
+from cellmesh.client.model import NodeInfo
 from cellmesh.errors import InputError
+from cellmesh.gateways.meshtastic.connection import ClientConnection
 from cellmesh.gateways.web.mirror import NodeMirror
 
 Body = TypeVar("Body", bound=msgspec.Struct)
 
 MIRROR_KEY = web.AppKey("mirror", NodeMirror)
+WRITE_LOCK_KEY = web.AppKey("write_lock", asyncio.Lock)
+ABORTED_REQUEST_ERROR = "the request's connection has ended"
 
 
 async def read_json_body(request: web.Request, body_type: type[Body]) -> Body:
@@ -28,16 +31,28 @@ async def read_json_body(request: web.Request, body_type: type[Body]) -> Body:
         raise web.HTTPBadRequest(text=str(error)) from error
 
 
-async def write_cell(
-    request: web.Request, send_write: Callable[[NodeClient], CellWrite]
+async def write_to_node(
+    request: web.Request, send_write: Callable[[NodeClient, NodeInfo], msgspec.Struct]
 ) -> web.Response:
-    def write_to_node() -> CellWrite:
+    """Run the writes of all pages in order. Drop one whose page has stopped waiting for it.
+
+    That page has reported it as not confirmed, and its user may have made a later write since.
+    """
+
+    def run_write(connection: ClientConnection) -> msgspec.Struct:
         with request.app[MIRROR_KEY].locator.connect() as node:
-            node.get_info()  # A frozen node would execute the write on waking, after its timeout.
-            return send_write(node)
+            info = node.get_info()  # A frozen node would execute the write on waking.
+            if connection.has_ended():  # The event loop may not have read the stream's end yet.
+                raise UnavailableError(ABORTED_REQUEST_ERROR)
+            return send_write(node, info)
 
     try:
-        return create_json_response(await asyncio.to_thread(write_to_node))
+        async with request.app[WRITE_LOCK_KEY]:
+            if request.transport is None or request.transport.is_closing():
+                raise UnavailableError(ABORTED_REQUEST_ERROR)
+            with request.transport.get_extra_info("socket").dup() as client_socket:
+                result = await asyncio.to_thread(run_write, ClientConnection(client_socket))
+        return create_json_response(result)
     except UnavailableError as error:
         raise web.HTTPServiceUnavailable(text=str(error)) from error
     except InputError as error:

@@ -21,7 +21,8 @@ class MessageEntry(Struct, frozen=True):
     sender: str
     recipient: str
     text: str
-    state: MessageState | Literal["expired", "lost", "received", "gap", "reset"]
+    # "evicted": the node dropped it from its list before this gateway saw how it finished.
+    state: MessageState | Literal["expired", "lost", "evicted", "received", "gap", "reset"]
     sent_at: float | None = None
     delay_warning: str | None = None
     idempotency_key: str | None = None
@@ -30,6 +31,9 @@ class MessageEntry(Struct, frozen=True):
     urgent: bool = False
     position: Position | None = None  # The sender's, of a received urgent message.
     confirmation: Confirmation | None = None  # Of a sent message that asks for it.
+
+    def is_outgoing(self) -> bool:
+        return self.state not in ("received", "gap", "reset")
 
     def is_unfinished(self) -> bool:
         needs_delivery = self.confirmation is not None or not self.recipient.startswith("#")

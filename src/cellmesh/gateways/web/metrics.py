@@ -9,7 +9,7 @@ from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from cellmesh.gateways.web.export import EXPORTED_STATES, list_exported_sightings
-from cellmesh.gateways.web.incident.store import Event
+from cellmesh.gateways.web.incident.records import Event
 from cellmesh.gateways.web.mirror import RadioSnapshot
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"

@@ -25,9 +25,14 @@ from cellmesh.client.model import (
 from cellmesh.gateways.follower import NodeFollower, NodeLocator
 from cellmesh.gateways.meshtastic.state_file import read_state_file, write_state_file
 from cellmesh.gateways.place_log import PlaceLog
-from cellmesh.gateways.presentation import convert_age_to_timestamp, get_inbox_key
+from cellmesh.gateways.presentation import (
+    convert_age_to_timestamp,
+    get_emergency_cell,
+    get_inbox_key,
+)
 from cellmesh.gateways.web.health import Health, HealthMonitor
-from cellmesh.gateways.web.incident.log import IncidentLog
+from cellmesh.gateways.web.incident.log import IncidentLog, OwnCall
+from cellmesh.gateways.web.incident.records import Conditions, Outage
 from cellmesh.gateways.web.incident.store import open_incident_store
 from cellmesh.gateways.web.message_entry import MessageEntry, create_entry
 from cellmesh.gateways.web.radio_record import Sighting
@@ -60,6 +65,13 @@ class RadioSnapshot(Struct):
     def is_live(self) -> bool:
         return self.connection_error is None and self.silence_s is None
 
+    def get_conditions(self) -> Conditions:
+        outage: Outage | None = "partial" if self.partial_outage else None
+        radios, repeaters = (
+            replace(each, cycle_s=None) for each in (self.health.radios, self.health.repeaters)
+        )
+        return Conditions("cut_off" if self.silence_s else outage, self.speed, radios, repeaters)
+
 
 class StoredEntries(Struct):
     entries: tuple[MessageEntry, ...] = ()  # The unfinished, expired and lost messages.
@@ -74,6 +86,7 @@ class MessagePage(Struct):
     entries: list[MessageEntry]
     has_more: bool
     boot_ids: tuple[str, ...]  # See `NodeInfo`. Empty until the node is reached.
+    evicted_until: float  # The node no longer lists what it sent up to this time.
 
 
 class NodeMirror(NodeFollower):
@@ -82,9 +95,8 @@ class NodeMirror(NodeFollower):
         self.node_id = f"{locator.mesh_id}-{locator.address}"  # Differs for any other gateway.
         self.first_attempt_event = threading.Event()
         self._sighting_log = sighting_log
-        self.incident_log = IncidentLog(
-            open_incident_store(locator), len(locator.read_node_names())
-        )
+        self._roster_sightings = dict(sighting_log.sightings)  # As the incident log has them.
+        self.incident_log = IncidentLog(open_incident_store(locator))
         self.place_log = PlaceLog(
             locator.get_state_path("page-places", "json"), locator.is_mesh_present
         )
@@ -105,6 +117,8 @@ class NodeMirror(NodeFollower):
         self._entries_path = locator.get_state_path("page-messages", "json")
         stored = read_state_file(self._entries_path, StoredEntries, "lost messages are not listed")
         self._stored_entries = stored.entries if stored else ()
+        self._evicted_until = 0.0
+        self._load_logged_entries()
 
     def get_radio_snapshot(self) -> RadioSnapshot:
         speed = self._sighting_log.speed
@@ -151,6 +165,7 @@ class NodeMirror(NodeFollower):
             entries,
             has_more,
             self._sighting_log.node_boot_ids,
+            self._evicted_until,
         )
 
     def handle_connection(self, node: NodeClient, info: NodeInfo) -> None:
@@ -183,6 +198,7 @@ class NodeMirror(NodeFollower):
 
     def handle_disconnection(self, error: Exception) -> None:
         self.handle_idle_stream()
+        self.incident_log.contacts.record_disconnection()
         self._connection_error = str(error)
         self._health = Health(self._health.radios, self._health.repeaters)
         self.first_attempt_event.set()
@@ -197,7 +213,7 @@ class NodeMirror(NodeFollower):
                 self._store_entries(self._entries_by_key | {entry.key: entry})  # Before it shows.
             self._add_entry(entry)
         elif isinstance(change, NodeView) and change.address == self.locator.address:
-            self._count_pending_places(node, change)
+            self._read_own_writes(node, change)
         elif isinstance(change, NodeView) and change.state == "gone":
             sighting = self._sighting_log.sightings.get(change.address)
             if sighting and sighting.state == "alive":  # The node may die before the next poll.
@@ -222,28 +238,57 @@ class NodeMirror(NodeFollower):
         self._sighting_log.record_views(views, speed, request_time_s, uptime_s)
         sightings = self._sighting_log.sightings
         convert_age = partial(convert_age_to_timestamp, speed=speed, request_time_s=request_time_s)
+        self._record_roster([sightings[view.address] for view in views])
         for view in views:
             self.incident_log.record_view(view, sightings[view.address], convert_age)
             self._record_places(view, convert_age)
             if view.address == self.locator.address:
-                self._count_pending_places(node, view)
+                self._read_own_writes(node, view)
+        snapshot = self.get_radio_snapshot()
+        self.incident_log.contacts.record_poll(
+            snapshot.now, snapshot.radios, snapshot.get_conditions()
+        )
         self.incident_log.store.flush()
         self.place_log.flush()
+
+    def _record_roster(self, sightings: list[Sighting]) -> None:
+        is_first_poll = not self._roster_sightings
+        for sighting in sightings:
+            previous = self._roster_sightings.get(sighting.address)
+            if previous and sighting.state == "catching_up":  # The node may have an old roster.
+                continue
+            self._roster_sightings[sighting.address] = sighting
+            if not is_first_poll:
+                self.incident_log.record_roster(sighting, previous)
 
     def _record_places(self, view: NodeView, convert_age: Callable[[float], float] | None) -> None:
         for change in self.place_log.record_view(view, convert_age):
             self.incident_log.record_place(change)
 
-    def _count_pending_places(self, node: NodeClient, own_view: NodeView) -> None:
+    def _read_own_writes(self, node: NodeClient, own_view: NodeView) -> None:
         writes = (
             CellWrite(name, None, c.version, "pending") for name, c in own_view.places.items()
         )
         self.pending_place_count = sum(node.get_cell_state(each) == "pending" for each in writes)
+        cell, own_call = get_emergency_cell(own_view), None
+        if cell and cell.value.active and cell.value.call_id:
+            state = node.get_cell_state(CellWrite("emergency", None, cell.version, "pending"))
+            own_call = OwnCall(cell.value.call_id, cell.value.text, state)
+        self.incident_log.own_call = own_call
 
     def _measure_health(self, info: NodeInfo) -> None:
         self._health = self._health_monitor.measure_health(
             info, time.time(), self._sighting_log.sightings.values(), self._entries_by_key.values()
         )
+
+    def _load_logged_entries(self) -> None:
+        """The node may be down, or have lost them. `_stored_entries` reach the disk first."""
+        stored_entries = {entry.key: entry for entry in self._stored_entries}
+        for entry in self.incident_log.initial_messages:
+            if entry.is_unfinished():
+                self._index_entry(stored_entries.get(entry.key, entry))
+            else:
+                self._index_entry(entry)
 
     def _add_inbox_item(self, item: InboxItem, min_sort_key: float) -> None:
         if previous := self._entries_by_key.get(get_inbox_key(item)):  # A replaced disk had it.
@@ -285,17 +330,19 @@ class NodeMirror(NodeFollower):
     def _reconcile_sent_messages(self, messages: list[SentMessage]) -> None:
         """A node whose disk was replaced neither sends nor follows the messages that it lacks."""
         message_ids = {message.message_id for message in messages}
-        evicted_until = messages[0].sent_at if len(messages) >= MAX_SENT_MESSAGE_COUNT else 0
+        is_full = len(messages) >= MAX_SENT_MESSAGE_COUNT
+        self._evicted_until = evicted_until = messages[0].sent_at if is_full else 0
         for entry in self._stored_entries:
-            is_evicted = entry.state != "lost" and entry.timestamp < evicted_until
+            is_evicted = entry.state != "lost" and entry.timestamp <= evicted_until
             if not (entry.key in message_ids or entry.key in self._entries_by_key or is_evicted):
                 self._add_entry(replace(entry, state="lost") if entry.is_unfinished() else entry)
         for entry in list(self._entries_by_key.values()):
             if entry.key in message_ids:
                 continue
+            is_evicted = entry.timestamp <= evicted_until
             if entry.is_unfinished():
-                self._add_entry(replace(entry, state="lost"))
-            elif entry.state in ("acknowledged", "delivered"):
+                self._add_entry(replace(entry, state="evicted" if is_evicted else "lost"))
+            elif entry.state in ("acknowledged", "delivered") and not is_evicted:
                 self._add_entry(replace(entry, is_unlisted=True))
         sort_key = 0.0  # A restored message may precede those that are shown.
         for message in messages:
@@ -317,14 +364,17 @@ class NodeMirror(NodeFollower):
 
     def _add_entry(self, entry: MessageEntry) -> None:
         if entry != self._entries_by_key.get(entry.key):
-            self._entries_by_key[entry.key] = entry
-            self._entries.append(entry)
-            if entry.confirmation:  # Each of up to 1,000 updates lists up to 1,000 names.
-                if (index := self._confirmation_indexes.get(entry.key)) is not None:
-                    self._entries[index] = None
-                self._confirmation_indexes[entry.key] = len(self._entries) - 1
+            self._index_entry(entry)
             self.incident_log.store.add_message(entry)
-            self._newest_sort_key = max(self._newest_sort_key, entry.sort_key)
+
+    def _index_entry(self, entry: MessageEntry) -> None:
+        self._entries_by_key[entry.key] = entry
+        self._entries.append(entry)
+        if entry.confirmation:  # Each of up to 1,000 updates lists up to 1,000 names.
+            if (index := self._confirmation_indexes.get(entry.key)) is not None:
+                self._entries[index] = None
+            self._confirmation_indexes[entry.key] = len(self._entries) - 1
+        self._newest_sort_key = max(self._newest_sort_key, entry.sort_key)
 
 
 def _is_state_reverted(previous: MessageEntry, entry: MessageEntry) -> bool:

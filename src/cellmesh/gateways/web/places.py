@@ -5,10 +5,18 @@ import asyncio
 from aiohttp import web
 from msgspec import Struct
 
-from cellmesh.client.model import PlaceCategory, Position
+from cellmesh.client import NodeClient
+from cellmesh.client.model import CellWrite, NodeInfo, PlaceCategory, Position, Version
+from cellmesh.client.places import get_place_cells
 from cellmesh.client.requests import PlaceId
+from cellmesh.errors import InputError
 from cellmesh.gateways.place_log import LoggedPlace
-from cellmesh.gateways.web.http import MIRROR_KEY, create_json_response, read_json_body, write_cell
+from cellmesh.gateways.web.http import (
+    MIRROR_KEY,
+    create_json_response,
+    read_json_body,
+    write_to_node,
+)
 
 routes = web.RouteTableDef()
 
@@ -30,6 +38,7 @@ class PlaceRequest(Struct, forbid_unknown_fields=True):
 class PlaceReference(Struct, forbid_unknown_fields=True):
     owner_address: int
     place_id: PlaceId
+    version: Version | None = None  # The one that the user saw. A later one is not affected.
 
 
 @routes.get("/api/places")
@@ -47,17 +56,24 @@ async def get_places(request: web.Request) -> web.Response:
 async def publish_place(request: web.Request) -> web.Response:
     body = await read_json_body(request, PlaceRequest)
     fields = (body.name, body.points, body.category, body.note, body.place_id)
-    return await write_cell(request, lambda node: node.set_place(*fields))
+    return await write_to_node(request, lambda node, _: node.set_place(*fields))
 
 
 @routes.post("/api/places/delete")
 async def delete_place(request: web.Request) -> web.Response:
+    def write_deletion(node: NodeClient, info: NodeInfo) -> CellWrite:
+        cells = get_place_cells(node.get_node(info.name)).values()
+        versions = [c.version for c in cells if c.value and c.value.place_id == body.place_id]
+        if body.version and versions and body.version not in versions:
+            raise InputError("the place has changed since this page showed it")
+        return node.delete_place(place_id=body.place_id)
+
     body = await read_json_body(request, PlaceReference)
-    return await write_cell(request, lambda node: node.delete_place(place_id=body.place_id))
+    return await write_to_node(request, write_deletion)
 
 
 @routes.post("/api/places/dismiss")
 async def dismiss_place(request: web.Request) -> web.Response:
     log, body = request.app[MIRROR_KEY].place_log, await read_json_body(request, PlaceReference)
-    await asyncio.to_thread(log.dismiss_place, body.owner_address, body.place_id)
+    await asyncio.to_thread(log.dismiss_place, body.owner_address, body.place_id, body.version)
     return create_json_response(None)

@@ -53,12 +53,17 @@ class Sighting(Struct):
     is_gone_report_outdated: bool = False  # The node's is from a backup, and precedes `heard_at`.
     roster_name: str | None = None
     is_revoked: bool = False
+    earlier_roster_names: tuple[str, ...] = ()
+    is_fix_age_maximum: bool = False  # `fix_at` is that of an earlier position.
 
     @property
     def position(self) -> Position | None:
         if self.latitude is None or self.longitude is None:
             return None
         return Position(self.latitude, self.longitude)
+
+    def get_exact_fix_time(self) -> float | None:
+        return None if self.is_fix_age_minimum or self.is_fix_age_maximum else self.fix_at
 
     def compute_heard_age_s(self, now: float, speed: float) -> float:
         """Return mesh seconds, or 0 if `heard_at` is unknown."""
@@ -112,6 +117,9 @@ def merge_view(
         roster_name=view.roster_name,
         is_revoked=view.is_revoked,
     )
+    if previous.roster_name and previous.roster_name != view.roster_name:
+        names = (*previous.earlier_roster_names, previous.roster_name)
+        sighting.earlier_roster_names = tuple(dict.fromkeys(names))
     _merge_state(sighting, view, speed, request_time_s)
     last_known = view.last_known or LateCells()
 
@@ -185,9 +193,11 @@ def _set_position(sighting: Sighting, position: Position, fix_at: float | None) 
         if not (has_moved or sighting.is_fix_age_minimum or _is_later(fix_at, sighting.fix_at)):
             return
     elif sighting.fix_at is not None and not (has_moved and sighting.is_fix_age_minimum):
+        sighting.is_fix_age_maximum |= has_moved
         return
     sighting.fix_at, sighting.is_fix_age_minimum = fix_at or time.time(), fix_at is None
     sighting.fix_shift_s = sighting.fix_offset_s = 0
+    sighting.is_fix_age_maximum = False
 
 
 def _is_newer(version: Version, other: Version | None) -> bool:

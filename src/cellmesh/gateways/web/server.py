@@ -10,11 +10,10 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from yarl import URL
 
-from cellmesh.client import UnavailableError
-from cellmesh.client.model import SentMessage
+from cellmesh.client import NodeClient, UnavailableError
+from cellmesh.client.model import NodeInfo, SentMessage
 from cellmesh.client.requests import IdempotencyKey
 from cellmesh.errors import InputError
-from cellmesh.gateways.meshtastic.connection import ClientConnection
 from cellmesh.gateways.web.access import (
     AccessPolicy,
     add_security_headers,
@@ -28,10 +27,12 @@ from cellmesh.gateways.web.export import (
 )
 from cellmesh.gateways.web.http import (
     MIRROR_KEY,
+    WRITE_LOCK_KEY,
     create_download_headers,
     create_json_response,
     get_integer,
     read_json_body,
+    write_to_node,
 )
 from cellmesh.gateways.web.incident.routes import routes as incident_routes
 from cellmesh.gateways.web.metrics import CONTENT_TYPE, SnapshotCollector
@@ -44,7 +45,6 @@ EXPORT_FORMATS = {
     "geojson": ("application/geo+json", encode_geojson),
     "gpx": ("application/gpx+xml", encode_gpx),
 }
-SEND_LOCK_KEY = web.AppKey("send_lock", asyncio.Lock)
 NODE_ID_HEADER = "Cellmesh-Node-Id"
 
 
@@ -89,11 +89,14 @@ async def serve_page(
 
 def create_application(mirror: NodeMirror, policy: AccessPolicy) -> web.Application:
     application = web.Application(
-        middlewares=[create_access_middleware(policy), check_node_id],
+        middlewares=[
+            create_access_middleware(policy, mirror.locator.data_directory),
+            check_node_id,
+        ],
         client_max_size=MAX_REQUEST_SIZE_BYTES,
     )
     application[MIRROR_KEY] = mirror
-    application[SEND_LOCK_KEY] = asyncio.Lock()
+    application[WRITE_LOCK_KEY] = asyncio.Lock()
     application.on_response_prepare.append(add_security_headers)
     application.add_routes(
         [
@@ -153,29 +156,19 @@ async def get_inbox_id(request: web.Request) -> web.Response:
 
 
 async def send_message(request: web.Request) -> web.Response:
-    def write_message(body: SendRequest) -> SentMessage:
-        with request.app[MIRROR_KEY].locator.connect() as node:
-            info = node.get_info()
-            if body.inbox_id not in ("", info.inbox_id) or body.boot_id not in ("", *info.boot_ids):
-                raise UnavailableError("your radio's disk was replaced")
-            return node.send_message(
-                body.recipient,
-                body.text,
-                body.idempotency_key,
-                urgent=body.urgent,
-                confirm=body.confirm,
-            )
+    def write_message(node: NodeClient, info: NodeInfo) -> SentMessage:
+        if body.inbox_id not in ("", info.inbox_id) or body.boot_id not in ("", *info.boot_ids):
+            raise UnavailableError("your radio's disk was replaced")
+        return node.send_message(
+            body.recipient,
+            body.text,
+            body.idempotency_key,
+            urgent=body.urgent,
+            confirm=body.confirm,
+        )
 
     body = await read_json_body(request, SendRequest)
-    try:
-        async with request.app[SEND_LOCK_KEY]:
-            if _is_request_aborted(request):  # Its page may have sent a later message since.
-                raise UnavailableError("the request's connection has ended")
-            return create_json_response(await asyncio.to_thread(write_message, body))
-    except UnavailableError as error:
-        raise web.HTTPServiceUnavailable(text=str(error)) from error
-    except InputError as error:
-        raise web.HTTPBadRequest(text=str(error)) from error
+    return await write_to_node(request, write_message)
 
 
 async def export_positions(request: web.Request) -> web.Response:
@@ -196,11 +189,3 @@ async def get_metrics(request: web.Request) -> web.Response:
     mirror = request.app[MIRROR_KEY]
     collector = SnapshotCollector(mirror.get_radio_snapshot(), mirror.incident_log.list_alarms())
     return web.Response(body=collector.encode_metrics(), headers={"Content-Type": CONTENT_TYPE})
-
-
-def _is_request_aborted(request: web.Request) -> bool:
-    """Ask the socket, since the event loop may not have read the end of the stream yet."""
-    if request.transport is None or request.transport.is_closing():
-        return True
-    with request.transport.get_extra_info("socket").dup() as client_socket:
-        return ClientConnection(client_socket).has_ended()

@@ -16,7 +16,8 @@ from cellmesh.client.model import Position
 from cellmesh.errors import InputError
 from cellmesh.gateways.presentation import format_timestamp, replace_control_characters
 from cellmesh.gateways.web.export import GPX_NAMESPACE
-from cellmesh.gateways.web.incident.store import Fix, IncidentStore, list_place_periods
+from cellmesh.gateways.web.incident.records import Fix, list_place_periods
+from cellmesh.gateways.web.incident.store import IncidentStore
 from cellmesh.gateways.web.place_export import create_feature
 from cellmesh.scenario.table import escape_formula
 from cellmesh.storage.files import PRIVATE_DIRECTORY_MODE
@@ -29,7 +30,8 @@ MESSAGE_COLUMNS = (
     "confirmed_count recipient_count warning"
 )
 EVENT_COLUMNS = (
-    "seen_time written_time kind radio text latitude longitude acknowledged_time dismissed_time"
+    "seen_time written_time kind radio text latitude longitude acknowledged_time dismissed_time "
+    "ended_time fix_time"
 )
 
 
@@ -38,14 +40,15 @@ class LogRange:
     """The records that were seen from `start_time` to `end_time`."""
 
     store: IncidentStore
-    node_names: Sequence[str]  # By address.
+    node_names: Sequence[str]  # By address. The log has the names of radios that joined later.
     start_time: float = -math.inf
     end_time: float = math.inf
 
     def iterate_tracks(self) -> Iterator[tuple[str, list[Fix]]]:
-        for address, name in enumerate(self.node_names):
+        names = self.store.read_names() | dict(enumerate(self.node_names))
+        for address in self.store.read_last_fixes(self.end_time):
             if track := self.store.read_track(address, self.start_time, self.end_time):
-                yield name, track
+                yield names.get(address, f"address-{address}"), track
 
 
 def encode_messages_csv(log: LogRange) -> Iterator[bytes]:
@@ -68,8 +71,10 @@ def encode_events_csv(log: LogRange) -> Iterator[bytes]:
     rows = (
         (
             *map(format_timestamp, (event.seen_at, event.written_at)),
-            *(event.kind, event.name, event.text, *_list_coordinates(event.position)),
+            "emergency_reopened" if event.is_reopened else event.kind,
+            *(event.name, event.text, *_list_coordinates(event.position)),
             *map(format_timestamp, (event.acknowledged_at, event.dismissed_at)),
+            *map(format_timestamp, (event.ended_at, event.fix_at)),
         )
         for event in sorted(log.store.read_events(), key=lambda event: event.seen_at)
         if log.start_time <= event.seen_at <= log.end_time

@@ -11,75 +11,111 @@ from typing import Any
 from msgspec import Struct
 from msgspec.structs import replace
 
-from cellmesh.client.model import Cell, Emergency, InboxMessage, LateCells, NodeView, Version
+from cellmesh.client.model import Cell, CellState, InboxMessage, LateCells, NodeView, Version
 from cellmesh.errors import InputError
 from cellmesh.gateways.place_log import LoggedPlace
-from cellmesh.gateways.presentation import compute_centre, get_emergency_cell, get_emergency_key
-from cellmesh.gateways.web.incident.store import Event, EventKind, Fix, IncidentStore
+from cellmesh.gateways.presentation import compute_centre, get_emergency_cell
+from cellmesh.gateways.web.incident.calls import CallRecorder
+from cellmesh.gateways.web.incident.contacts import ContactRecorder
+from cellmesh.gateways.web.incident.event_index import EventIndex
+from cellmesh.gateways.web.incident.records import (
+    Event,
+    EventKind,
+    Fix,
+    RosterChange,
+    RosterFields,
+    get_order,
+)
+from cellmesh.gateways.web.incident.store import IncidentStore
 from cellmesh.gateways.web.radio_record import Sighting
 
 RECENT_EVENT_COUNT = 200
-# Of the events of one radio that share a subject, the last one gives its present state.
-SUBJECTS: dict[EventKind, str] = {
-    "emergency": "emergency",
-    "emergency_cleared": "emergency",
-    "status": "status",
-    "gone": "presence",
-    "shut_down": "presence",
-    "returned": "presence",
-}
+MAX_HISTORY_EVENT_COUNT = 1000  # Of one response.
+
+
+class OwnCall(Struct, frozen=True):
+    """The active call that a clear of the gateway's node would end."""
+
+    call_id: str
+    text: str
+    state: CellState
 
 
 class EventPage(Struct):
     revision: str
     alarms: list[Event]  # Unacknowledged, or an active emergency.
-    readable_keys: list[str]  # Of the emergencies for which the node vouches.
+    listed_keys: list[str]  # Of the emergencies that the node lists as active.
     events: list[Event]  # The newest, oldest first.
+    event_count: int  # Of the whole log.
+    own_call: OwnCall | None
     write_error: str | None
+
+
+class EventHistory(Struct):
+    index_id: str  # Indexes are valid for one `index_id`.
+    next_index: int
+    has_more: bool
+    events: list[Event]  # Each replaces any earlier one with its key.
 
 
 class IncidentLog:
     """Any thread may call it. Alarms are held in memory, so they work without a writable disk."""
 
-    def __init__(self, store: IncidentStore, radio_count: int) -> None:
+    def __init__(self, store: IncidentStore) -> None:
         self.store = store
+        self.own_call: OwnCall | None = None
         self._lock = threading.Lock()
-        self._events: dict[str, Event] = {}  # By key, oldest first.
-        self._open_alarms: dict[str, Event] = {}
-        self._current_keys: dict[tuple[str, str], str] = {}  # By radio name and subject.
-        self._readable_keys: set[str] = set()
         self._polled_statuses: dict[str, str | None] = {}  # By radio name.
-        self._revision = ""
         try:
-            events = store.read_events()
-            self._last_fixes = store.read_last_fixes(radio_count, math.inf)
+            self._index = EventIndex(store)
+            self._last_fixes = store.read_last_fixes(math.inf)
+            self._names = store.read_names()
+            self.contacts = ContactRecorder(store)
+            self.initial_messages = store.read_messages(math.inf)
         except InputError as error:
             raise InputError(f"{error}; move it to start an empty one") from error
-        for event in events:
-            self._index_event(event)
+        self._calls = CallRecorder(self._index)
 
     def get_event_page(self, known_revision: str) -> EventPage | None:
         """Return None if nothing has changed since `known_revision`."""
         with self._lock:
-            write_error = self.store.write_error
-            revision = f"{self._revision}-{bool(write_error)}"
+            index, own_call, write_error = self._index, self.own_call, self.store.write_error
+            listed_keys = sorted(self._calls.listed_keys)
+            state = (len(index.changed_keys), own_call, write_error, *listed_keys)
+            revision = f"{index.index_id}{hash(state):x}"
             if revision == known_revision:
                 return None
-            events = list(itertools.islice(reversed(self._events.values()), RECENT_EVENT_COUNT))
-            alarms = list(self._open_alarms.values())
-            return EventPage(revision, alarms, list(self._readable_keys), events[::-1], write_error)
+            events = list(itertools.islice(reversed(index.events.values()), RECENT_EVENT_COUNT))
+            alarms, event_count = list(index.open_alarms.values()), len(index.events)
+        return EventPage(
+            revision, alarms, listed_keys, events[::-1], event_count, own_call, write_error
+        )
+
+    def get_event_history(self, index_id: str, start_index: int) -> EventHistory:
+        """Return the changes from `start_index`, or from the first if `index_id` is another's."""
+        with self._lock:
+            index = self._index
+            start_index = max(0, start_index) if index_id == index.index_id else 0
+            keys = index.changed_keys[start_index : start_index + MAX_HISTORY_EVENT_COUNT]
+            next_index = start_index + len(keys)
+            events = [index.events[key] for key in dict.fromkeys(keys)]
+            has_more = next_index < len(index.changed_keys)
+        return EventHistory(index.index_id, next_index, has_more, events)
 
     def list_events(self) -> list[Event]:
         with self._lock:
-            return list(self._events.values())
+            return list(self._index.events.values())
 
     def list_alarms(self) -> list[Event]:
         with self._lock:
-            return list(self._open_alarms.values())
+            return list(self._index.open_alarms.values())
 
     def get_emergencies(self) -> dict[str, str]:
-        """Return the text of each active emergency, by radio name."""
-        return {each.name: each.text for each in self.list_alarms() if each.is_active_emergency()}
+        """Return the texts of each radio's active emergencies, by radio name."""
+        texts: dict[str, list[str]] = {}
+        for alarm in filter(Event.is_active_emergency, self.list_alarms()):
+            texts.setdefault(alarm.name, []).append(alarm.text)
+        return {name: "; ".join(filter(None, each)) for name, each in texts.items()}
 
     def acknowledge_alarms(self, keys: Iterable[str]) -> None:
         self._update_alarms(keys, Event.is_unacknowledged, acknowledged_at=time.time())
@@ -95,24 +131,37 @@ class IncidentLog:
     def restore_file(self) -> None:
         """Add every event again, because an older copy may have replaced the file."""
         with self._lock:
-            for event in self._events.values():
+            for event in self._index.events.values():
                 self.store.add_event(event)
+            for address, name in self._names.items():
+                self.store.add_name(address, name)
 
     def record_message(self, message: InboxMessage) -> None:
         with self._lock:
-            if message.urgent and message.message_id not in self._events:
+            if message.urgent and message.message_id not in self._index.events:
                 fields = (message.sender, message.received_at, message.text, message.sent_at)
-                self._put_event(
-                    Event(message.message_id, "urgent_message", *fields, message.position)
-                )
+                event = Event(message.message_id, "urgent_message", *fields, message.position)
+                self._index.put_event(replace(event, address=message.sender_address))
 
     def record_place(self, change: LoggedPlace) -> None:
         kind: EventKind = "place_deleted" if change.is_deleted else "place"
         key, place = change.change_key, change.place
         fields = (change.owner, time.time(), place.name, change.written_at, compute_centre(place))
         with self._lock:
-            if key not in self._events:
-                self._put_event(Event(key, kind, *fields, _get_order(change.version), place=place))
+            if key not in self._index.events:
+                order = get_order(change.version)
+                self._index.put_event(Event(key, kind, *fields, order, place=place))
+
+    def record_roster(self, sighting: Sighting, previous: Sighting | None) -> None:
+        """`previous` is from an earlier poll. It is None for a radio that has joined since."""
+        new = RosterFields(sighting.roster_name, sighting.channels)
+        old = RosterFields(previous.roster_name, previous.channels) if previous else None
+        if new != old:
+            event = Event(secrets.token_hex(8), "roster", sighting.name, time.time())
+            change = RosterChange(old, new)
+            with self._lock:
+                text = _describe_roster_change(change)
+                self._index.put_event(replace(event, text=text, roster_change=change))
 
     def record_view(
         self, view: NodeView, sighting: Sighting, convert_age: Callable[[float], float] | None
@@ -131,9 +180,9 @@ class IncidentLog:
         status = last_known.status or view.status
         position = last_known.position or view.position
         with self._lock:
-            if emergency := get_emergency_cell(view):
-                is_vouched = convert_age is not None and emergency is view.emergency
-                self._record_emergency(sighting, emergency, get_write_time(emergency), is_vouched)
+            self._record_name(view)
+            written_at = get_write_time(get_emergency_cell(view))
+            self._calls.record_view(view, sighting, written_at, convert_age is not None)
             if convert_age is None:
                 self._record_streamed_status(sighting, status)
                 return
@@ -142,44 +191,27 @@ class IncidentLog:
             self._record_presence(sighting)
             if position is not None and position.version == sighting.position_version:
                 self._record_fix(sighting, get_write_time(position))
-            current = self._get_current_event(sighting.name, "emergency")
-            if current and (current.key in self._readable_keys) != bool(view.emergency):
-                self._readable_keys ^= {current.key}
-                self._index_event(current)
 
-    def _record_emergency(
-        self, sighting: Sighting, cell: Cell[Emergency], written_at: float | None, is_vouched: bool
-    ) -> None:
-        """Each version of the cell is one event. `is_vouched`: it is readable at present."""
-        now, version = time.time(), _get_order(cell.version)
-        key = get_emergency_key(sighting.address, cell)
-        kind: EventKind = "emergency" if cell.value.active else "emergency_cleared"
-        event = self._events.get(key) or Event(
-            key, kind, sighting.name, now, cell.value.text, None, sighting.position, version
-        )
-        current = self._get_current_event(sighting.name, "emergency")
-        if current and current.key != key:
-            if is_vouched or version > current.version:
-                self._put_event(replace(current, ended_at=now))
-                event = replace(event, ended_at=None)
-            elif event.ended_at is None:  # It raises an alarm all the same.
-                event = replace(event, ended_at=now)
-        # A large mesh may need many minutes more to vouch for the cells of a radio that is back.
-        is_heard_since = (sighting.heard_at or 0) > (event.dismissed_at or math.inf)
-        if is_heard_since and event.ended_at is None:
-            event = replace(event, acknowledged_at=None, dismissed_at=None)
-        self._put_event(replace(event, written_at=event.written_at or written_at))
+    def _record_name(self, view: NodeView) -> None:
+        """A node calls a new radio by its address until it has the name."""
+        if self._names.get(view.address) == view.name:
+            return
+        self._names[view.address] = view.name
+        self.store.add_name(view.address, view.name)
+        for alarm in list(self._index.open_alarms.values()):
+            if alarm.address == view.address:
+                self._index.put_event(replace(alarm, name=view.name))
 
     def _record_streamed_status(self, sighting: Sighting, cell: Cell[str] | None) -> None:
-        current = self._get_current_event(sighting.name, "status")
+        current = self._index.get_current_event(sighting.name, "status")
         if cell is None or cell.value == (current.text if current else ""):
             return
-        if current is None or _get_order(cell.version) > current.version:
+        if current is None or get_order(cell.version) > current.version:
             self._add_radio_event("status", sighting, cell.value, None, cell.version)
 
     def _record_polled_status(self, sighting: Sighting, written_at: float | None) -> None:
         """A change waits for a second poll: the stream's buffer may hold the changes before it."""
-        current = self._get_current_event(sighting.name, "status")
+        current = self._index.get_current_event(sighting.name, "status")
         previous_status = self._polled_statuses.get(sighting.name, sighting.status)
         self._polled_statuses[sighting.name] = status = sighting.status
         if status is not None and status != (current.text if current else ""):
@@ -188,14 +220,16 @@ class IncidentLog:
                     "status", sighting, status, written_at, sighting.status_version
                 )
         elif current and current.written_at is None and written_at is not None:
-            self._put_event(replace(current, written_at=min(written_at, current.seen_at)))
+            self._index.put_event(replace(current, written_at=min(written_at, current.seen_at)))
 
     def _record_presence(self, sighting: Sighting) -> None:
-        current = self._get_current_event(sighting.name, "presence")
+        current = self._index.get_current_event(sighting.name, "presence")
         current_kind = current.kind if current else "returned"
         kind = current_kind
-        if sighting.state == "alive":
+        if sighting.state == "alive" and not sighting.is_revoked:
             kind = "returned"
+        elif sighting.is_revoked or current_kind == "revoked":  # A wiped node may not know yet.
+            kind = "revoked"
         elif sighting.state == "gone" and sighting.heard_at is not None:
             kind = "shut_down" if sighting.has_shut_down else "gone"
         if kind != current_kind:
@@ -217,35 +251,23 @@ class IncidentLog:
         version: Version | None = None,
     ) -> None:
         fields = (sighting.name, time.time(), text, written_at, sighting.position)
-        self._put_event(Event(secrets.token_hex(8), kind, *fields, _get_order(version)))
-
-    def _get_current_event(self, name: str, subject: str) -> Event | None:
-        return self._events.get(self._current_keys.get((name, subject), ""))
+        self._index.put_event(Event(secrets.token_hex(8), kind, *fields, get_order(version)))
 
     def _update_alarms(
         self, keys: Iterable[str], is_affected: Callable[[Event], bool], **fields: float
     ) -> None:
         with self._lock:
             for key in keys:
-                if (event := self._open_alarms.get(key)) and is_affected(event):
-                    self._put_event(replace(event, **fields))
+                if (event := self._index.open_alarms.get(key)) and is_affected(event):
+                    self._index.put_event(replace(event, **fields))
         self.store.flush()
 
-    def _put_event(self, event: Event) -> None:
-        if event != self._events.get(event.key):
-            self._index_event(event)
-            self.store.add_event(event)
 
-    def _index_event(self, event: Event) -> None:
-        self._events[event.key] = event
-        if event.kind in SUBJECTS and event.ended_at is None:
-            self._current_keys[event.name, SUBJECTS[event.kind]] = event.key
-        if event.is_unacknowledged() or event.is_active_emergency():
-            self._open_alarms[event.key] = event
-        else:
-            self._open_alarms.pop(event.key, None)
-        self._revision = secrets.token_hex(8)
-
-
-def _get_order(version: Version | None) -> tuple[int, int]:
-    return (version.epoch, version.sequence) if version else (0, 0)
+def _describe_roster_change(change: RosterChange) -> str:
+    old, new = change.old, change.new
+    texts = [] if old else ["joined"]
+    if new.roster_name != (old and old.roster_name):
+        texts.append(f'name "{new.roster_name}"' if new.roster_name else "no roster name")
+    if new.channels != (old and old.channels):
+        texts.append(f"channels {' '.join(new.channels)}" if new.channels else "no channels")
+    return "; ".join(texts)

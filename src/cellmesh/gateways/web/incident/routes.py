@@ -15,7 +15,7 @@ from cellmesh.gateways.web.http import (
     create_json_response,
     get_integer,
     read_json_body,
-    write_cell,
+    write_to_node,
 )
 from cellmesh.gateways.web.incident.export import LOG_EXPORTS, LogRange
 from cellmesh.gateways.web.incident.replay import read_replay
@@ -31,20 +31,28 @@ class AlarmRequest(msgspec.Struct, forbid_unknown_fields=True):
 
 class EmergencyRequest(msgspec.Struct, forbid_unknown_fields=True):
     text: str | None  # None clears the node's own emergency.
+    call_id: str | None = None  # Of the call that the user means to clear.
 
 
 @routes.post("/api/emergency")
 async def write_emergency(request: web.Request) -> web.Response:
-    text = (await read_json_body(request, EmergencyRequest)).text
-    return await write_cell(
-        request, lambda node: node.clear_emergency() if text is None else node.set_emergency(text)
-    )
+    body = await read_json_body(request, EmergencyRequest)
+    if (text := body.text) is None:
+        return await write_to_node(request, lambda node, _: node.clear_emergency(body.call_id))
+    return await write_to_node(request, lambda node, _: node.set_emergency(text))
 
 
 @routes.get("/api/events")
 async def get_events(request: web.Request) -> web.Response:
     log = request.app[MIRROR_KEY].incident_log
     return create_json_response(log.get_event_page(request.query.get("revision", "")))
+
+
+@routes.get("/api/event-history")
+async def get_event_history(request: web.Request) -> web.Response:
+    log, start_index = request.app[MIRROR_KEY].incident_log, get_integer(request, "start_index", 0)
+    history = log.get_event_history(request.query.get("index_id", ""), start_index)
+    return create_json_response(history)
 
 
 @routes.post("/api/alarms/{action:acknowledge|dismiss}")
@@ -60,10 +68,9 @@ async def update_alarms(request: web.Request) -> web.Response:
 async def get_replay(request: web.Request) -> web.Response:
     mirror, now = request.app[MIRROR_KEY], time.time()
     timestamp = max(0, min(now, get_integer(request, "time", int(now) + 1)))
-    radios = mirror.get_radio_snapshot().radios
-    return create_json_response(
-        await _read_log(lambda: read_replay(mirror.incident_log, radios, timestamp))
-    )
+    snapshot = mirror.get_radio_snapshot()
+    arguments = (mirror.incident_log, snapshot.radios, snapshot.speed, timestamp)
+    return create_json_response(await _read_log(lambda: read_replay(*arguments)))
 
 
 @routes.get("/log/{file_name}")

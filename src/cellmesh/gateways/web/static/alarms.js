@@ -1,9 +1,10 @@
 // The alarm banner. The gateway holds the alarms, so all its pages show the same ones.
 
+import { AlarmGuard } from "./alarm-guard.js";
 import { postJson, requestJson } from "./api.js";
 import { createElement, getElement, renderList, renderText } from "./dom.js";
 import { EVENT_KINDS, describeEventTime } from "./events.js";
-import { formatCoordinates, formatHeardAge } from "./format.js";
+import { formatCoordinates, formatFixAge, formatHeardAge } from "./format.js";
 import { CONDITIONS } from "./radios.js";
 import { Siren } from "./siren.js";
 import { updateTitle } from "./title.js";
@@ -12,21 +13,39 @@ const MAX_REQUEST_KEY_COUNT = 200; // Within the gateway's limit on the size of 
 
 const isUnacknowledged = (alarm) => alarm.acknowledged_at === null;
 
-function describeAlarm(alarm, radio) {
+const OWN_CALL_STATES = {
+  pending: "no other radio has it yet",
+  acknowledged: "another radio has it",
+  unlisted: "your radio has lost it, so raise it again",
+};
+
+/** A call can overtake its radio's position, and that radio may move on. */
+function describePosition({ kind, position }, radio) {
+  if (kind === "emergency" && radio?.latitude != null) {
+    return `at ${formatCoordinates(radio)}, fix ${formatFixAge(radio)}`;
+  }
+  return position && `at ${formatCoordinates(position)}`;
+}
+
+/** `ownState` is null unless it is an active call of the page's radio. */
+function describeAlarm(alarm, radio, ownState) {
   const isOutOfContact = radio && radio.condition !== "alive";
   const texts = [
     describeEventTime(alarm),
-    alarm.position && `at ${formatCoordinates(alarm.position)}`,
+    describePosition(alarm, radio),
     alarm.ended_at !== null && "since cleared or replaced by its sender",
+    alarm.is_reopened && "heard again since its dismissal",
     isOutOfContact && `${CONDITIONS[radio.condition].label}, heard ${formatHeardAge(radio)}`,
-    !isUnacknowledged(alarm) && "acknowledged",
+    ownState && (OWN_CALL_STATES[ownState] ?? "unknown whether another radio has it"),
+    !isUnacknowledged(alarm) && (radio?.isLocal ? "siren silenced" : "acknowledged"),
   ];
   return texts.filter(Boolean).join(" · ");
 }
 
+/** Each action keeps its element and its position, so no click or key press reaches another. */
 function createAlarmRow({ key, kind, name, label, text, details, isNew, mayDismiss }) {
-  const createButton = (action, value, caption) =>
-    createElement("button", { name: action, value }, caption);
+  const createButton = (action, value, caption, properties = {}) =>
+    createElement("button", { name: action, value, ...properties }, caption);
   return createElement(
     "li",
     { className: isNew ? "new" : "" },
@@ -37,14 +56,19 @@ function createAlarmRow({ key, kind, name, label, text, details, isNew, mayDismi
       createElement("span", { dir: "auto" }, text),
       createElement("small", {}, details),
     ),
+    createButton("dismiss", key, "Dismiss", { hidden: !mayDismiss }),
     createButton("show", name, "Show"),
-    isNew ? createButton("acknowledge", key, "Acknowledge") : null,
-    mayDismiss ? createButton("dismiss", key, "Dismiss") : null,
+    createButton("acknowledge", key, "Acknowledge", { disabled: !isNew }),
   );
 }
 
 export class AlarmBanner {
-  page = { revision: "", alarms: [], readable_keys: [], events: [], write_error: null };
+  page = { revision: "", alarms: [], listed_keys: [], events: [], event_count: 0, own_call: null };
+  #list = getElement("alarm-list");
+  #guard = new AlarmGuard(this.#list, () => this.#renderActions());
+  #newKeys = new Set(); // Of the unacknowledged alarms in the list.
+  #shownKeys = []; // Those of them that are in view.
+  #isNodeConnected = false;
   #siren = new Siren();
   #radios = [];
   #queuedKeys = new Set(); // Acknowledged here, and not yet at the gateway.
@@ -55,14 +79,12 @@ export class AlarmBanner {
   constructor(showRadio, handleChange) {
     this.#handleChange = handleChange;
     getElement("alarm-banner").addEventListener("click", ({ target, detail: clickCount }) => {
-      if (clickCount > 1) return; // A double click would hit the row that moves up.
+      if (clickCount > 1 || target.ariaDisabled === "true") return;
       const { name, value } = target;
       if (name === "show") showRadio(value);
       if (name === "acknowledge") this.#acknowledgeAlarms([value]);
-      if (name === "acknowledge-all") {
-        this.#acknowledgeAlarms(this.page.alarms.filter(isUnacknowledged).map(({ key }) => key));
-      }
-      if (name === "dismiss") this.fetchAlarms([value]);
+      if (name === "acknowledge-all") this.#acknowledgeAlarms(this.#shownKeys);
+      if (name === "dismiss") this.#dismissAlarm(value);
     });
   }
 
@@ -87,8 +109,8 @@ export class AlarmBanner {
     return this.#lastExchange;
   }
 
-  renderRadios(radios) {
-    this.#radios = radios;
+  renderRadios(radios, isNodeConnected) {
+    [this.#radios, this.#isNodeConnected] = [radios, isNodeConnected];
     this.#renderBanner();
   }
 
@@ -99,24 +121,63 @@ export class AlarmBanner {
     this.fetchAlarms();
   }
 
+  #dismissAlarm(key) {
+    const { name, text } = this.page.alarms.find((alarm) => alarm.key === key);
+    const question =
+      `Remove the emergency of ${name}${text && ` ("${text}")`} from every page? ` +
+      "Its radio has not cleared it, and it returns only if that radio is heard again.";
+    if (confirm(question)) this.fetchAlarms([key]);
+  }
+
+  #getOwnState({ key, kind, call_id: callId, ended_at: endedAt }) {
+    const { own_call: ownCall, listed_keys: listedKeys } = this.page;
+    if (kind !== "emergency" || endedAt !== null) return null;
+    if (ownCall?.call_id === callId) return ownCall.state;
+    return this.#isNodeConnected && !listedKeys.includes(key) ? "unlisted" : "unknown";
+  }
+
+  /** An action is available only for rows that the user can have seen where they are. */
+  #renderActions() {
+    const isNew = (row) => row.classList.contains("new");
+    const shownRows = this.#guard.listVisibleRows().filter(isNew);
+    const [shownCount, newCount] = [shownRows.length, this.#newKeys.size];
+    const isSettled = (row) => this.#guard.isSettled(row);
+    this.#shownKeys = shownRows.map((row) => row.lastChild.value);
+    for (const row of this.#list.children) {
+      for (const button of row.querySelectorAll(":not([name=show])[name]")) {
+        button.ariaDisabled = !isSettled(row);
+      }
+    }
+    const isPartial = shownCount < newCount;
+    getElement("alarm-footer").hidden = newCount < 2 && !isPartial;
+    getElement("acknowledge-all").ariaDisabled = !(shownCount && shownRows.every(isSettled));
+    const scope = isPartial ? `the ${shownCount} in view` : `all ${newCount}`;
+    renderText("acknowledge-all", `Acknowledge ${scope}`);
+    renderText("alarm-overflow", isPartial && `${newCount - shownCount} more out of view`);
+  }
+
   #renderBanner() {
-    const { alarms, readable_keys: readableKeys, write_error: writeError } = this.page;
+    const { alarms, listed_keys: listedKeys, write_error: writeError } = this.page;
     const models = alarms.map((alarm) => {
       const radio = this.#radios.find(({ name }) => name === alarm.name);
-      const isCurrent = radio?.condition === "alive" && readableKeys.includes(alarm.key);
+      const isCurrent = radio?.condition === "alive" && listedKeys.includes(alarm.key);
       return {
         ...alarm,
         label: radio?.label ?? alarm.name,
-        details: describeAlarm(alarm, radio),
+        details: describeAlarm(alarm, radio, radio?.isLocal && this.#getOwnState(alarm)),
         isNew: isUnacknowledged(alarm),
         mayDismiss: !isUnacknowledged(alarm) && !isCurrent, // Otherwise its owner clears it.
       };
     });
-    models.sort((a, b) => b.isNew - a.isNew || (b.kind === "emergency") - (a.kind === "emergency"));
+    models.reverse().sort((a, b) => b.isNew - a.isNew); // The newest is first.
     const newAlarms = models.filter(({ isNew }) => isNew);
-    renderList(getElement("alarm-list"), models, createAlarmRow);
+    const hasArrival = newAlarms.some(({ key }) => !this.#newKeys.has(key));
+    this.#newKeys = new Set(newAlarms.map(({ key }) => key));
+    renderList(this.#list, models, createAlarmRow);
     getElement("alarm-banner").hidden = !models.length;
-    renderText("acknowledge-all", newAlarms.length > 1 && `Acknowledge all ${newAlarms.length}`);
+    if (hasArrival) this.#list.scrollTop = 0;
+    this.#guard.measureRows();
+    this.#renderActions();
     const warnings = [
       this.#hasFailed && this.#queuedKeys.size && "The gateway does not have your answer yet.",
       writeError && `After a restart of the gateway, alarms may be lost or repeat: ${writeError}`,

@@ -119,7 +119,8 @@ export class Composer {
     const [draft, conversationId] = [readForm(), this.#conversationId];
     const attempt = this.outbox.sendMessage(draft, conversationId);
     const isListed = conversationId === "all" || !this.#isReaddressed(draft.recipient);
-    this.#fillForm(null);
+    // The next message may be for the same recipient or for the conversation, so the user decides.
+    this.#fillForm(this.#isReaddressed(draft.recipient) ? { recipient: "" } : null);
     this.#storeDraft();
     if ((await attempt) && !isListed && conversationId === this.#conversationId) {
       renderText("send-result", `Your radio has the message to ${draft.recipient}.`);

@@ -1,7 +1,9 @@
 // The wording of events and alarms, and the list of recent events.
 
-import { createBadge, createElement, getElement, renderList } from "./dom.js";
+import { createBadge, createElement, getElement, renderList, renderText } from "./dom.js";
 import { formatTimestamp } from "./format.js";
+
+const MAX_ROW_COUNT = 200;
 
 export const EVENT_KINDS = {
   emergency: { label: "Emergency", severity: "alarm" },
@@ -10,6 +12,8 @@ export const EVENT_KINDS = {
   status: { label: "Status", severity: "" },
   gone: { label: "Gone silent", severity: "danger" },
   shut_down: { label: "Shut down", severity: "" },
+  revoked: { label: "Revoked", severity: "" },
+  roster: { label: "Roster change", severity: "" },
   returned: { label: "Back in contact", severity: "success" },
   place: { label: "Place", severity: "" },
   place_deleted: { label: "Place deleted", severity: "" },
@@ -41,25 +45,29 @@ function createEventRow({ kind, name, label, text, details }) {
   return createElement("li", {}, button);
 }
 
-/** Return the number of rows. The newest is first. */
-export function renderEvents(events, getLabel, isMatch) {
-  const models = events
-    .map((event) => ({
-      key: event.key,
-      kind: event.kind,
-      name: event.name,
-      label: getLabel(event.name),
-      text: event.kind === "status" ? event.text || "(cleared)" : event.text,
-      details: [
-        describeEventTime(event),
-        event.acknowledged_at && `acknowledged ${formatTimestamp(event.acknowledged_at)}`,
-        event.dismissed_at && `dismissed ${formatTimestamp(event.dismissed_at)}`,
-      ]
-        .filter(Boolean)
-        .join(" · "),
-    }))
-    .filter(({ kind, label, text }) => isMatch([EVENT_KINDS[kind].label, label, text]))
-    .reverse();
+/** Return the number of rows. The newest is first. `events` lacks `omittedCount` of the log's. */
+export function renderEvents({ events, omittedCount }, radios, isMatch) {
+  const radiosByName = new Map(radios.map((radio) => [radio.name, radio]));
+  const models = [];
+  let index = events.length;
+  while (index > 0 && models.length < MAX_ROW_COUNT) {
+    const event = events[--index];
+    const { key, kind, name, acknowledged_at: acknowledgedAt, dismissed_at: dismissedAt } = event;
+    const { label = name, isLocal, earlier_roster_names: names = [] } = radiosByName.get(name) ?? {};
+    const text = kind === "status" ? event.text || "(cleared)" : event.text;
+    if (!isMatch([EVENT_KINDS[kind].label, label, text, ...names])) continue;
+    const details = [
+      describeEventTime(event),
+      event.is_reopened && `reopened ${formatTimestamp(event.seen_at)}`,
+      acknowledgedAt &&
+        `${isLocal ? "siren silenced" : "acknowledged"} ${formatTimestamp(acknowledgedAt)}`,
+      dismissedAt && `dismissed ${formatTimestamp(dismissedAt)}`,
+      event.ended_at && `ended ${formatTimestamp(event.ended_at)}`,
+    ];
+    models.push({ key, kind, name, label, text, details: details.filter(Boolean).join(" · ") });
+  }
+  const hiddenCount = index + omittedCount;
+  renderText("event-overflow", hiddenCount && `Earlier events that are not listed: ${hiddenCount}`);
   renderList(getElement("radio-list"), models, createEventRow);
   return models.length;
 }

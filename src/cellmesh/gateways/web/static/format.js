@@ -21,7 +21,11 @@ function formatAge(ageS, isMinimum) {
 }
 
 export const formatHeardAge = (radio) => formatAge(radio.heardAgeS, radio.is_heard_age_minimum);
-export const formatFixAge = (radio) => formatAge(radio.fixAgeS, radio.is_fix_age_minimum);
+
+export function formatFixAge({ fixAgeS, is_fix_age_minimum, is_fix_age_maximum }) {
+  if (!is_fix_age_maximum) return formatAge(fixAgeS, is_fix_age_minimum);
+  return is_fix_age_minimum ? "unknown" : `at most ${formatAge(fixAgeS, false)}`;
+}
 
 export function formatTimestamp(timestamp) {
   const date = new Date(timestamp * 1000);

@@ -3,6 +3,7 @@
 import { AlarmBanner } from "./alarms.js";
 import { requestJson, setNodeId, startPolling } from "./api.js";
 import { addButtonListener, getElement, renderText } from "./dom.js";
+import { EventHistory } from "./event-history.js";
 import { formatDuration } from "./format.js";
 import { renderHealth } from "./health.js";
 import { RadioMap } from "./map.js";
@@ -17,7 +18,7 @@ import {
   renderSummary,
 } from "./radio-panel.js";
 import { deriveRadios, filterRadios } from "./radios.js";
-import { Replay } from "./replay.js";
+import { Replay, convertFrame } from "./replay.js";
 import { StoredValue } from "./stored-value.js";
 
 const RADIO_POLL_INTERVAL_MS = 2000;
@@ -48,12 +49,28 @@ const placeCard = new PlaceCard(
 );
 const alarmBanner = new AlarmBanner(showLiveRadio, renderSnapshot);
 const replay = new Replay(() => updateState({ tabName: "events" }), renderSnapshot);
+const eventHistory = new EventHistory(() => updateState({}));
+
+/** The gateway sends only the newest events, so a search needs the whole history. */
+function selectEvents() {
+  const source = replay.frame ?? alarmBanner.page;
+  const { now = Infinity, messages = [], event_count: eventCount } = source;
+  let { events } = source;
+  if (state.tabName === "events" && state.query && events.length < eventCount) {
+    const history = eventHistory.listEvents(alarmBanner.page.revision);
+    const eventsByKey = new Map([...history, ...events].map((event) => [event.key, event]));
+    events = [...eventsByKey.values()].filter(({ seen_at }) => seen_at <= now);
+  }
+  const omittedCount = Math.max(0, eventCount - events.length);
+  if (replay.frame) events = [...events, ...messages].sort((a, b) => a.seen_at - b.seen_at);
+  return { events, omittedCount };
+}
 
 function updateState(changes) {
   Object.assign(state, changes);
   const matches = filterRadios(radios, state.query);
-  const [{ events }, { draft }] = [replay.frame ?? alarmBanner.page, placeCard];
-  renderRadioList(radios, matches, { events, places: mapPlaces }, state);
+  const { draft } = placeCard;
+  renderRadioList(radios, matches, { events: selectEvents(), places: mapPlaces }, state);
   renderDetails(!draft && mapRadios.find((radio) => radio.name === state.selectedName));
   const place = mapPlaces.find(({ key }) => key === state.selectedPlaceKey);
   const isOwn = place?.owner === snapshot.node_name;
@@ -107,15 +124,13 @@ function showLiveRadio(name) {
   showRadio(name);
 }
 
-function deriveReplayRadios({ now, radios, alarms }) {
-  const outage = { connection_error: null, silence_s: null, partial_outage: null };
-  return deriveRadios({ ...snapshot, ...outage, now, radios }, 0, alarms);
-}
-
 function renderSnapshot() {
-  radios = deriveRadios(snapshot, Number(thresholdMenu.value), alarmBanner.page.alarms);
-  mapRadios = replay.frame ? deriveReplayRadios(replay.frame) : radios;
-  mapPlaces = replay.frame ? derivePlaces(replay.frame.places) : places;
+  const [thresholdS, { frame }] = [Number(thresholdMenu.value), replay];
+  radios = deriveRadios(snapshot, thresholdS, alarmBanner.page.alarms);
+  mapRadios = frame
+    ? deriveRadios(convertFrame(frame, snapshot.node_name), thresholdS, frame.alarms)
+    : radios;
+  mapPlaces = frame ? derivePlaces(frame.places) : places;
   const query = { node_id: snapshot.node_id, overdue_threshold_s: thresholdMenu.value };
   for (const link of document.querySelectorAll("a[download]")) {
     link.search = new URLSearchParams(query);
@@ -126,8 +141,8 @@ function renderSnapshot() {
   renderText("connection-banner", describeOutage(snapshot));
   renderSummary(radios);
   if (snapshot.health) renderHealth(snapshot.health);
-  alarmBanner.renderRadios(radios);
-  renderOwnEmergency(alarmBanner.page.alarms, snapshot.node_name);
+  alarmBanner.renderRadios(radios, snapshot.connection_error === null);
+  renderOwnEmergency(alarmBanner.page.own_call);
   messagePanel?.renderRadios(radios);
   updateState({});
 }
@@ -162,7 +177,7 @@ async function fetchRadios() {
 addButtonListener("panel-switch", (button) => showPanel(button.value));
 addButtonListener("tabs", (button) => updateState({ tabName: button.dataset.tab }));
 addButtonListener("radio-list", ({ value }) => {
-  const showItem = { events: showRadio, places: showPlace }[state.tabName] ?? showLiveRadio;
+  const showItem = state.tabName === "places" ? showPlace : showRadio;
   showItem(value);
 });
 getElement("place-new").addEventListener("click", () => {

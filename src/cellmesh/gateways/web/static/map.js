@@ -131,7 +131,7 @@ export class RadioMap {
   showPlace({ points }) {
     this.#isFitting = false;
     this.#updateView();
-    const positions = points.map(({ latitude, longitude }) => [latitude, longitude]);
+    const positions = points.map((point) => locatePosition(point, points[0].longitude));
     this.#map.fitBounds(positions, { ...FIT_OPTIONS, maxZoom: SELECTION_ZOOM });
   }
 

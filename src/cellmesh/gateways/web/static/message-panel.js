@@ -119,7 +119,7 @@ export class MessagePanel {
       this.#unverifiedKeys.delete(entry.key);
       this.#composer.outbox.removeRequest(entry.idempotency_key);
     }
-    if (page.is_complete) this.#markLostEntries();
+    if (page.is_complete) this.#markLostEntries(page.evicted_until);
     const addedCount = addedEntries.filter(this.#createListFilter()).length;
     if (addedCount && !this.#isFollowingEnd) {
       this.#rowCount += addedCount;
@@ -129,8 +129,10 @@ export class MessagePanel {
   }
 
   renderRadios(radios) {
-    // Channels never change.
-    const hasNewLabels = radios.some(({ label }, index) => label !== this.#radios[index]?.label);
+    const describeRadio = (radio) => radio && [radio.label, ...radio.channels].join("\n");
+    const hasNewLabels = radios.some(
+      (radio, index) => describeRadio(radio) !== describeRadio(this.#radios[index]),
+    );
     this.#radios = radios;
     if (this.#hasMissingList) this.#renderMessages();
     if (!hasNewLabels && this.#renderedDate === new Date().toDateString()) return;
@@ -146,12 +148,13 @@ export class MessagePanel {
   }
 
   /** The node's disk was replaced while no gateway ran, so it lacks the unverified entries. */
-  #markLostEntries() {
+  #markLostEntries(evictedUntil) {
     for (const key of this.#unverifiedKeys) {
       const entry = this.#entries.get(key);
+      const isEvicted = entry.timestamp <= evictedUntil;
       if (isUnfinished(entry)) {
-        this.#entries.set(key, { ...entry, state: "lost" });
-      } else if (["acknowledged", "delivered"].includes(entry.state)) {
+        this.#entries.set(key, { ...entry, state: isEvicted ? "evicted" : "lost" });
+      } else if (!isEvicted && ["acknowledged", "delivered"].includes(entry.state)) {
         this.#entries.set(key, { ...entry, is_unlisted: true });
       }
     }
@@ -243,8 +246,10 @@ export class MessagePanel {
     const query = getElement("message-search").value;
     if (!query) return createEntryFilter(this.#conversationId.value, this.#radios);
     const isMatch = createMatcher(query);
+    const earlierNames = new Map(this.#radios.map((each) => [each.name, each.earlier_roster_names]));
+    const listNames = (name) => [this.#getLabel(name), ...(earlierNames.get(name) ?? [])];
     return ({ sender, recipient, text }) =>
-      isMatch([this.#getLabel(sender), this.#getLabel(recipient), text]);
+      isMatch([...listNames(sender), ...listNames(recipient), text]);
   }
 
   #listEntries() {

@@ -22,6 +22,8 @@ function createStateBadge({ state, recipient, delay_warning, is_unlisted, confir
       return createBadge("Expired: no receipt, and your radio has stopped trying", "danger");
     case "lost":
       return createBadge("Lost from your radio's disk: send it again if it matters", "danger");
+    case "evicted":
+      return createBadge("Outcome unknown: your radio no longer lists it", "warning");
     case "gap":
     case "reset":
       return createBadge("Ask the sender to repeat", "warning");

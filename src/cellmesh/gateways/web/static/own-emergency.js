@@ -1,9 +1,10 @@
 // The button that raises and clears the emergency of the page's own radio.
 
 import { describeWriteError, postJson } from "./api.js";
-import { getElement } from "./dom.js";
+import { getElement, renderText } from "./dom.js";
 
 const button = getElement("own-emergency");
+let ownCall = null;
 
 /** A refused text is offered again, for editing. */
 async function raiseEmergency(heading = "Raise an emergency on every radio.", previousText = "") {
@@ -14,17 +15,18 @@ async function raiseEmergency(heading = "Raise an emergency on every radio.", pr
   );
 }
 
-function clearEmergency() {
-  if (!confirm("Clear your emergency on every radio?")) return;
-  postJson("/api/emergency", { text: null }).catch((error) => alert(describeWriteError(error)));
+/** The clear names its call, so it cannot end one that was raised while the question was open. */
+function clearEmergency({ call_id, text }) {
+  if (!confirm(`Clear your emergency${text && ` "${text}"`} on every radio?`)) return;
+  postJson("/api/emergency", { text: null, call_id }).catch((error) =>
+    alert(describeWriteError(error)),
+  );
 }
 
-button.addEventListener("click", () => (button.value === "clear" ? clearEmergency() : raiseEmergency()));
+button.addEventListener("click", () => (ownCall ? clearEmergency(ownCall) : raiseEmergency()));
 
-export function renderOwnEmergency(alarms, nodeName) {
-  const isActive = alarms.some(
-    ({ kind, name, ended_at }) => kind === "emergency" && name === nodeName && ended_at === null,
-  );
-  const [value, textContent] = isActive ? ["clear", "Clear SOS"] : ["raise", "SOS"];
-  if (button.value !== value) Object.assign(button, { value, textContent });
+/** `call` is the radio's active one, or null. */
+export function renderOwnEmergency(call) {
+  ownCall = call;
+  renderText("own-emergency", call ? "Clear SOS" : "SOS");
 }

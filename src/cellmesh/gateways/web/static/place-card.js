@@ -38,8 +38,9 @@ export class PlaceCard {
       }
     };
     const removePlace = async (action) => {
-      const { owner_address, place_id } = this.#place;
-      if (await submitRequest(`/api/places/${action}`, { owner_address, place_id })) handleClose();
+      const { owner_address, place_id, version } = this.#place;
+      const reference = { owner_address, place_id, version };
+      if (await submitRequest(`/api/places/${action}`, reference)) handleClose();
     };
     for (const [value, { label }] of Object.entries(CATEGORIES)) {
       this.#fields.category.append(createElement("option", { value }, label));

@@ -2,6 +2,7 @@
 
 import { createBadge, createElement, getElement, renderList, renderText } from "./dom.js";
 import { formatCoordinates, formatTimestamp } from "./format.js";
+import { wrapLongitude } from "./map-drawing.js";
 
 export const CATEGORIES = {
   marker: { label: "Marker", colour: "#475569", symbol: "•" },
@@ -15,9 +16,12 @@ const MAX_ROW_COUNT = 500;
 
 const collator = new Intl.Collator(undefined, { numeric: true });
 
+/** The points may lie on both sides of longitude 180. */
 export function computeCentre(points) {
-  const getMean = (field) => points.reduce((sum, point) => sum + point[field], 0) / points.length;
-  return { latitude: getMean("latitude"), longitude: getMean("longitude") };
+  const getMean = (getValue) => points.reduce((sum, each) => sum + getValue(each), 0) / points.length;
+  const origin = points[0]?.longitude;
+  const offset = getMean(({ longitude }) => wrapLongitude(longitude - origin));
+  return { latitude: getMean(({ latitude }) => latitude), longitude: wrapLongitude(origin + offset) };
 }
 
 /** Return the gateway's entries with their place's fields, a `key` and a `centre`, by name. */

@@ -4,7 +4,7 @@ import { createBadge, createElement, getElement, renderFields, renderList } from
 import { EVENT_KINDS, renderEvents } from "./events.js";
 import { formatCoordinates, formatFixAge, formatHeardAge, formatTimestamp } from "./format.js";
 import { renderPlaceList } from "./places.js";
-import { CONDITIONS, LOW_BATTERY_PERCENT, createLabelLookup, hasLowBattery } from "./radios.js";
+import { CONDITIONS, LOW_BATTERY_PERCENT, hasLowBattery } from "./radios.js";
 import { createMatcher } from "./search.js";
 
 const ALARM_ORDER = ["emergency", "urgent_message", undefined];
@@ -138,16 +138,19 @@ export function renderRadioList(radios, matches, { events, places }, state) {
     if (count) count.textContent = matches.filter(TABS[button.dataset.tab].includes).length;
   }
   const renderers = {
-    events: () => renderEvents(events, createLabelLookup(radios), createMatcher(query)),
+    events: () => renderEvents(events, radios, createMatcher(query)),
     places: () => renderPlaceList(places, state.selectedPlaceKey, createMatcher(query)),
   };
+  getElement("event-overflow").hidden = true;
   const rowCount = renderers[tabName]?.() ?? renderRadios(matches, state);
   getElement("place-tools").hidden = tabName !== "places";
   getElement("health").hidden = tabName !== "repeaters" || Boolean(query);
   getElement("log-exports").hidden = tabName !== "events";
   getElement("overdue-setting").hidden = tabName !== "rollCall";
+  const isIncomplete = tabName === "events" && events.omittedCount > 0;
   Object.assign(getElement("radio-list-empty"), {
-    hidden: rowCount > 0 || (!query && matches.length === 0), // No data is not "nobody".
+    // No data is not "nobody".
+    hidden: rowCount > 0 || isIncomplete || (!query && matches.length === 0),
     textContent: query ? "Nothing in this list matches the search." : TABS[tabName].emptyText,
   });
 }
@@ -163,9 +166,10 @@ export function renderSummary(radios) {
     severity,
     tabName: condition === "alive" ? "radios" : "rollCall",
   }));
+  const lowCount = radios.filter((radio) => isRepeater(radio) && hasLowBattery(radio)).length;
   models.push({
-    key: "repeaters low on battery",
-    count: radios.filter((radio) => isRepeater(radio) && hasLowBattery(radio)).length,
+    key: `${lowCount === 1 ? "repeater" : "repeaters"} low on battery`,
+    count: lowCount,
     severity: "warning",
     tabName: "repeaters",
   });
@@ -193,7 +197,9 @@ export function renderDetails(radio) {
     [radio.isCurrent ? "Position" : "Last seen at"]: hasPosition
       ? formatCoordinates(radio)
       : "unknown",
-    Fix: hasPosition && describeTime(formatFixAge(radio), radio.fix_at),
+    Fix:
+      hasPosition &&
+      describeTime(formatFixAge(radio), radio.is_fix_age_maximum ? null : radio.fix_at),
     Battery:
       radio.battery_percent !== null && `${radio.battery_percent}% · ${radio.temperature_c} °C`,
     Kind: radio.kind,

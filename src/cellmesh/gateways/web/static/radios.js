@@ -49,7 +49,10 @@ function applyMessagePosition(radio, alarms) {
   const { latitude, longitude } = alarm.position;
   if (latitude === radio.latitude && longitude === radio.longitude) return radio;
   // The message does not date its position, which is no older than the one before it.
-  const undated = radio.fix_at === null && { fix_at: alarm.seen_at, is_fix_age_minimum: true };
+  const undated =
+    radio.fix_at === null
+      ? { fix_at: alarm.seen_at, is_fix_age_minimum: true }
+      : { is_fix_age_maximum: true };
   return { ...radio, latitude, longitude, ...undated };
 }
 
@@ -97,7 +100,7 @@ export function filterRadios(radios, query) {
     const states = [CONDITIONS[condition].label, radio.state === "gone" && "gone"];
     if (radio.alarm) states.push("alarm", EVENT_KINDS[radio.alarm.kind].label, radio.alarm.text);
     const texts = [name, radio.roster_name, display_name, status, conflicting_status, numberedKind];
-    return isMatch([...texts, ...states, ...channels]);
+    return isMatch([...texts, ...radio.earlier_roster_names, ...states, ...channels]);
   });
 }
 

@@ -5,6 +5,27 @@ import { getElement, renderText } from "./dom.js";
 import { convertMessage } from "./events.js";
 
 const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "medium" });
+const OUTAGE_TEXTS = {
+  unrecorded: " · nothing recorded",
+  cut_off: " · your radio was cut off",
+  partial: " · cut off from most radios",
+};
+const MAX_SILENCE_S = 180; // As in mirror.py.
+
+/** Return `frame` in the form of the gateway's snapshot, as `deriveRadios` takes it. */
+export function convertFrame({ now, radios, conditions }, nodeName) {
+  const { outage, speed } = conditions;
+  return {
+    node_name: nodeName,
+    now,
+    radios,
+    speed,
+    health: conditions,
+    connection_error: outage === "unrecorded" ? outage : null,
+    silence_s: outage === "cut_off" ? MAX_SILENCE_S : null,
+    partial_outage: outage === "partial" ? { max_silence_s: MAX_SILENCE_S } : null,
+  };
+}
 
 export class Replay {
   frame = null; // What the log held at the selected time. Null while the map is live.
@@ -54,9 +75,9 @@ export class Replay {
 
   #showFrame(frame) {
     const messages = frame.messages.filter(({ urgent, state }) => !urgent || state !== "received");
-    const events = [...frame.events, ...messages.map(convertMessage)];
-    this.frame = { ...frame, events: events.sort((a, b) => a.seen_at - b.seen_at) };
-    renderText("replay-label", `Replay of ${timeFormat.format(frame.now * 1000)}`);
+    this.frame = { ...frame, messages: messages.map(convertMessage) };
+    const outageText = OUTAGE_TEXTS[frame.conditions.outage] ?? "";
+    renderText("replay-label", `Replay of ${timeFormat.format(frame.now * 1000)}${outageText}`);
     this.#handleChange();
   }
 }

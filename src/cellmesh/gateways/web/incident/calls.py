@@ -1,0 +1,104 @@
+"""Records one alarm for each call for help that the node has ever listed."""
+
+import math
+import secrets
+import time
+from collections import defaultdict
+
+from msgspec.structs import replace
+
+from cellmesh.client.model import Call, NodeView
+from cellmesh.gateways.presentation import get_emergency_cell
+from cellmesh.gateways.web.incident.event_index import EventIndex
+from cellmesh.gateways.web.incident.records import Event, get_order
+from cellmesh.gateways.web.radio_record import Sighting
+
+
+class CallRecorder:
+    def __init__(self, index: EventIndex) -> None:
+        self._index = index
+        # The key of each call's last event, by address and `call_id`, in the order of arrival.
+        self._keys = defaultdict[int, dict[str, str]](dict)
+        self.listed_keys: set[str] = set()  # Of the calls that the node lists as active.
+        for event in index.events.values():
+            if event.kind == "emergency" and event.address is not None and event.call_id:
+                self._keys[event.address][event.call_id] = event.key
+
+    def record_view(
+        self, view: NodeView, sighting: Sighting, written_at: float | None, is_polled: bool
+    ) -> None:
+        """`written_at` is that of the emergency cell. `sighting` includes `view`."""
+        for call in view.calls:
+            self._record_call(view, call, sighting, written_at)
+        if not (is_polled and view.address in self._keys):
+            return
+        call_ids = {call.call_id for call in view.calls}
+        # A node omits a radio's oldest calls, and only ended ones. It may have lost any other.
+        is_omitted = view.omitted_call_count > 0
+        for call_id, key in self._keys[view.address].items():
+            event, is_listed = self._index.events[key], call_id in call_ids
+            is_omitted = is_omitted and not is_listed
+            if is_omitted or (not is_listed and _is_converted_call_replaced(event, view)):
+                self._index.put_event(replace(event, ended_at=event.ended_at or time.time()))
+            elif event.is_active_emergency() or event.is_unacknowledged():
+                self._index.put_event(_update_position(event, sighting))
+            if not is_listed:
+                self.listed_keys.discard(key)
+
+    def _record_call(
+        self, view: NodeView, call: Call, sighting: Sighting, written_at: float | None
+    ) -> None:
+        """An ended call stays so, although a node that has lost its disk may list it as active."""
+        now, keys = time.time(), self._keys[view.address]
+        first_key = f"call/{view.address}/{call.call_id}"
+        new_event = Event(
+            *(first_key, "emergency", view.name, now, call.text, None, sighting.position),
+            address=view.address,
+            call_id=call.call_id,
+            fix_at=sighting.get_exact_fix_time(),
+        )
+        event = self._index.events.get(keys.get(call.call_id, ""), new_event)
+        # A large mesh may need many minutes more to vouch for the cells of a radio that is back.
+        is_heard_since = (sighting.heard_at or 0) > (event.dismissed_at or math.inf)
+        if not call.active:
+            event = replace(event, ended_at=event.ended_at or now)
+        elif is_heard_since and event.ended_at is None:
+            key = f"{first_key}/{secrets.token_hex(4)}"
+            event = replace(new_event, key=key, written_at=event.written_at, is_reopened=True)
+        cell = get_emergency_cell(view)
+        is_in_cell = cell is not None and cell.value.call_id == call.call_id
+        if cell and is_in_cell and cell.value.active and event.written_at is None:
+            event = replace(event, written_at=written_at and min(written_at, event.seen_at))
+        keys[call.call_id] = event.key
+        self._index.put_event(event)
+        if event.is_active_emergency():
+            self.listed_keys.add(event.key)
+        else:
+            self.listed_keys.discard(event.key)
+        if cell and is_in_cell and not cell.value.active:
+            clear = replace(new_event, key=f"{first_key}/cleared", kind="emergency_cleared")
+            clear = self._index.events.get(clear.key, clear)
+            if clear.written_at is None:
+                written_at = written_at and min(written_at, clear.seen_at)
+                self._index.put_event(replace(clear, written_at=written_at))
+
+
+def _update_position(event: Event, sighting: Sighting) -> Event:
+    """A call overtakes its radio's position. Take a fix from before `seen_at`, or a closer one."""
+    fix_at, call_time = sighting.get_exact_fix_time(), event.written_at or event.seen_at
+    if sighting.position is None:
+        return event
+    if event.position is None:
+        return replace(event, position=sighting.position, fix_at=fix_at)
+    if fix_at is None or (sighting.position == event.position and event.fix_at is not None):
+        return event
+    is_closer = event.fix_at is not None and fix_at - call_time < call_time - event.fix_at
+    if fix_at <= event.seen_at or is_closer:
+        return replace(event, position=sighting.position, fix_at=fix_at)
+    return event
+
+
+def _is_converted_call_replaced(event: Event, view: NodeView) -> bool:
+    """A release without call ids ended a call by any later write, which left no trace of it."""
+    cell = view.emergency
+    return event.is_converted and cell is not None and get_order(cell.version) > event.version
