@@ -51,10 +51,11 @@ def list_keys(log):
 
 @pytest.mark.parametrize("is_poll_first", [False, True])
 def test_emergency_that_is_cleared_at_once_needs_an_acknowledgement(log, is_poll_first):
-    cleared = add_emergency(ANA, 2, "", active=False)
+    raised = add_emergency(ANA, 1, "help")
+    cleared = add_emergency(raised, 2, "", active=False)
     if is_poll_first:
         record_view(log, cleared)
-    record_view(log, add_emergency(ANA, 1, "help"), is_streamed=True)
+    record_view(log, raised, is_streamed=True)
     record_view(log, cleared, is_streamed=True)
     log = reopen_log(log)
     assert list_alarms(log) == [("help", True, False)]
@@ -62,10 +63,10 @@ def test_emergency_that_is_cleared_at_once_needs_an_acknowledgement(log, is_poll
     assert list_alarms(reopen_log(log)) == []
 
 
-def test_acknowledgement_covers_only_its_version(log):
-    record_view(log, add_emergency(ANA, 1, "help"))
+def test_acknowledgement_covers_only_its_call(log):
+    record_view(log, view := add_emergency(ANA, 1, "help"))
     keys = list_keys(log)
-    record_view(log, add_emergency(ANA, 3, "two injured"))
+    record_view(log, add_emergency(view, 3, "two injured"))
     log.acknowledge_alarms(keys)
     assert list_alarms(log) == [("two injured", True, True)]
 
@@ -92,12 +93,13 @@ def test_dismissed_emergency_returns_only_when_its_radio_is_heard(log):
 
 
 def test_dismissed_emergency_returns_before_the_node_vouches_for_its_radio(log):
-    last_known = LateCells(emergency=add_emergency(ANA, 1, "help").emergency)
-    record_view(log, replace(remove_cells(ANA, "gone", 960), last_known=last_known))
+    view = add_emergency(ANA, 1, "help")
+    last_known = LateCells(emergency=view.emergency)
+    record_view(log, replace(remove_cells(view, "gone", 960), last_known=last_known))
     log.acknowledge_alarms(list_keys(log))
     log.dismiss_emergencies(list_keys(log))
     assert list_alarms(log) == []
-    record_view(log, replace(remove_cells(ANA, "catching_up", 0), last_known=last_known))
+    record_view(log, replace(remove_cells(view, "catching_up", 0), last_known=last_known))
     assert list_alarms(log) == [("help", True, True)]
 
 
@@ -131,7 +133,8 @@ def test_log_is_exported_from_a_running_and_a_stopped_mesh(stub_node, tmp_path):
     formula = '=HYPERLINK("x"),\n火'
     stub_node.deliver_message(1, "#all", formula, urgent=True)
     with run_gateway("web", stub_node.data_directory, "base") as gateway:
-        stub_node.set_view(create_view(1, "ana", position=(39.5, -121.5), sequence=2))
+        position = create_view(1, "ana", position=(39.5, -121.5), sequence=2).position
+        stub_node.set_view(replace(stub_node.views[1], position=position))
         stub_node.set_view(remove_cells(stub_node.views[2], "gone", 960))
         wait_until(lambda: "39.5000000" in send_request(gateway, "/log/tracks.gpx")[1])
         wait_until(lambda: len(get_json(gateway, "/api/events")["events"]) == 3)

@@ -107,6 +107,7 @@ def test_emergency_of_dead_radio_stays_until_dismissed(browser, stub_node):
         assert properties["emergency"] == "leg broken"
         assert "ana: EMERGENCY leg broken; gone" in send_request(gateway, "/export.gpx")[1]
         stub_node.set_view(replace(gone, last_known=LateCells(emergency=ana.emergency)))
+        page.once("dialog", lambda dialog: dialog.accept())
         page.get_by_role("button", name="Dismiss").click()
         expect(page.locator("#alarm-banner")).to_be_hidden()
         expect_signals(page, is_sounding=False, has_marker=False)
@@ -167,7 +168,7 @@ def test_live_emergency_and_order_reach_two_coordinators(browser, tmp_path):
         page.get_by_label("Urgent").check()
         page.get_by_label("Confirm receipt").check()
         send_page_message(page, "#all", "Evacuate")
-        expect(other.locator("#alarm-list .new span")).to_have_text(["rolled over", "Evacuate"])
+        expect(other.locator("#alarm-list .new span")).to_have_text(["Evacuate", "rolled over"])
         expect(page.locator("#message-list")).to_contain_text("Confirmed by 1 of 2")
         expect(page.locator("#message-list [name=radio] b")).to_have_text(["cho"])
 

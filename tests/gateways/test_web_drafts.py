@@ -65,13 +65,18 @@ def test_reply_goes_to_the_sender_of_its_message(page, stub_node):
 
 
 @pytest.mark.parametrize("channel", ["#crew-07", "#command"])
-def test_order_after_a_direct_message_goes_to_the_conversation(page, stub_node, channel):
+def test_message_after_a_readdressed_one_waits_for_its_recipient(page, stub_node, channel):
     open_conversation(page, channel)
     page.locator("#recipient").fill("ana")
     expect(page.locator("#recipient-warning")).to_contain_text(f"to ana, not to {channel}")
     type_text(page, "call me\neveryone out\n")
     expect_empty_outbox(page)
-    assert list_sent_messages(stub_node) == [("ana", "call me"), (channel, "everyone out")]
+    expect_draft(page, "", "everyone out")
+    assert list_sent_messages(stub_node) == [("ana", "call me")]
+    page.locator("#recipient").fill(channel)
+    type_text(page, "\nnow\n")
+    expect_empty_outbox(page)
+    assert list_sent_messages(stub_node)[1:] == [(channel, "everyone out"), (channel, "now")]
     expect(page.get_by_label("Show messages")).to_have_value(channel)
 
 

@@ -393,14 +393,20 @@ def test_lost_message_is_listed_after_a_restart_of_the_gateway(stub_node):
 
 @pytest.mark.parametrize(
     ("case", "expected"),
-    [("wiped", ["lost"]), ("delivered, then wiped", []), ("evicted", []), ("kept", ["pending"])],
+    [
+        ("wiped", ["lost"]),
+        ("delivered, then wiped", ["delivered"]),
+        ("evicted", ["evicted"]),
+        ("kept", ["pending"]),
+    ],
 )
 def test_state_of_an_unfinished_message_in_later_gateways(stub_node, case, expected):
     def list_states():
         with run_gateway("web", stub_node.data_directory, "base") as gateway:
             wait_until(lambda: get_json(gateway, "/api/messages")["is_complete"])
             entries = get_json(gateway, "/api/messages")["entries"]
-        return [entry["state"] for entry in entries if entry["text"] == "pull back"]
+        last_entries = {entry["key"]: entry for entry in entries}.values()
+        return [entry["state"] for entry in last_entries if entry["text"] == "pull back"]
 
     with NodeClient(stub_node.data_directory, "base") as node:
         message = node.send_message("ben", "pull back")

@@ -88,6 +88,7 @@ def serve_web(
     overlay_paths: tuple[Path, ...],
 ) -> None:
     """Serve the map, messages and roll call as a node sees them."""
+    from cellmesh.gateways.process_lock import lock_gateway
     from cellmesh.gateways.web.access import AccessPolicy
     from cellmesh.gateways.web.base_map.routes import BaseMap
     from cellmesh.gateways.web.mirror import NodeMirror
@@ -97,11 +98,12 @@ def serve_web(
     policy = AccessPolicy(host, token)
     locator = locate_node(data_directory, node_name)
     base_map = BaseMap(data_directory, tile_paths, overlay_paths)
-    sighting_log = SightingLog(locator.get_state_path("page", "sqlite"), locator.address)
-    mirror = NodeMirror(locator, sighting_log)
-    _run_until_terminated(
-        serve_page(mirror, base_map, policy, port, lambda url: click.echo(f"Open {url}"))
-    )
+    with lock_gateway(locator, "web"):
+        sighting_log = SightingLog(locator.get_state_path("page", "sqlite"), locator.address)
+        mirror = NodeMirror(locator, sighting_log)
+        _run_until_terminated(
+            serve_page(mirror, base_map, policy, port, lambda url: click.echo(f"Open {url}"))
+        )
 
 
 @gateway_command.command("tak")

@@ -82,10 +82,6 @@ def get_emergency_cell(view: NodeView) -> Cell[Emergency] | None:
     return (view.last_known and view.last_known.emergency) or view.emergency
 
 
-def get_emergency_key(address: int, cell: Cell[Emergency]) -> str:
-    return f"emergency/{address}/{cell.version.epoch}/{cell.version.sequence}"
-
-
 def describe_gap(gap: InboxGap) -> str:
     if gap.is_reset:
         return (

@@ -1,7 +1,6 @@
 """The node's side of a gateway to a server."""
 
 import contextlib
-import fcntl
 import hashlib
 from collections.abc import Iterator
 
@@ -18,8 +17,8 @@ from cellmesh.gateways.bridge.store import BridgeStore
 from cellmesh.gateways.bridge.writer import NodeWriter
 from cellmesh.gateways.follower import NodeLocator
 from cellmesh.gateways.place_log import PlaceLog
+from cellmesh.gateways.process_lock import lock_gateway
 from cellmesh.scenario.names import get_lookup_key
-from cellmesh.storage.files import create_private_directory
 
 RECONNECT_INTERVAL_S = 1.0
 SERVER_TIMEOUT_S = 30.0
@@ -102,17 +101,7 @@ class Bridge:
 @contextlib.contextmanager
 def open_bridge(locator: NodeLocator, kind: str) -> Iterator[Bridge]:
     """Raise `InputError` if the node already has a gateway of this `kind`."""
-    lock_path = locator.get_state_path(kind, "lock")
-    with contextlib.ExitStack() as stack:
-        try:
-            create_private_directory(lock_path.parent)
-            fcntl.flock(stack.enter_context(lock_path.open("ab")), fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise InputError(
-                f"`cellmesh gateway {kind}` is already running for node {locator.node_name!r}"
-            ) from None
-        except OSError as error:
-            raise InputError(f"cannot lock {lock_path}: {error.strerror}") from error
+    with lock_gateway(locator, kind), contextlib.ExitStack() as stack:
         bridge = Bridge(locator, kind)
         stack.callback(bridge.save_state)
         stack.callback(bridge.reader.stop)
