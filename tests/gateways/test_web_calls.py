@@ -151,7 +151,7 @@ def test_only_alarms_in_view_are_acknowledged_together(browser, stub_node, viewp
         rows.last.scroll_into_view_if_needed()
         stub_node.deliver_message(2, "#all", texts[-1], urgent=True)
         expect(rows.filter(has_text=texts[-1])).to_be_in_viewport(ratio=0.95)
-        expect(page.locator("#alarm-overflow")).to_contain_text("more out of view")
+        expect(page.locator("#alarm-overflow")).to_contain_text("Scroll for")
         bounds = page.locator("#alarm-list").bounding_box()
         hidden_texts = [
             row.locator("span").text_content()

@@ -37,11 +37,11 @@ export class AlarmGuard {
     return this.#rows.get(element)?.timer === null;
   }
 
-  /** Return the rows that are wholly in view. */
+  /** Return the rows whose text is wholly in view. */
   listVisibleRows() {
     const bounds = this.#list.getBoundingClientRect();
     return [...this.#list.children].filter((element) => {
-      const { top, bottom } = element.getBoundingClientRect();
+      const { top, bottom } = element.firstChild.getBoundingClientRect();
       return top >= bounds.top - TOLERANCE_PX && bottom <= bounds.bottom + TOLERANCE_PX;
     });
   }

@@ -150,10 +150,10 @@ export class AlarmBanner {
     }
     const isPartial = shownCount < newCount;
     getElement("alarm-footer").hidden = newCount < 2 && !isPartial;
-    getElement("acknowledge-all").ariaDisabled = !(shownCount && shownRows.every(isSettled));
-    const scope = isPartial ? `the ${shownCount} in view` : `all ${newCount}`;
-    renderText("acknowledge-all", `Acknowledge ${scope}`);
-    renderText("alarm-overflow", isPartial && `${newCount - shownCount} more out of view`);
+    getElement("acknowledge-all").ariaDisabled = !shownRows.every(isSettled);
+    const scope = isPartial ? `${shownCount} shown` : `all ${newCount}`;
+    renderText("acknowledge-all", shownCount && `Acknowledge ${scope}`);
+    renderText("alarm-overflow", isPartial && `Scroll for ${newCount - shownCount} more`);
   }
 
   #renderBanner() {
