@@ -26,6 +26,7 @@ from cellmesh.gateways.web.incident.records import Event
 from cellmesh.gateways.web.incident.replay import read_replay
 from cellmesh.gateways.web.incident.store import IncidentStore
 from cellmesh.gateways.web.message_entry import MessageEntry
+from cellmesh.gateways.web.radio_record import Sighting, merge_streamed_view, merge_view
 from tests.gateways.test_incident_log import ANA, list_alarms, list_keys, record_view, reopen_log
 from tests.support.browser import open_page
 from tests.support.gateways import get_json, open_node_page, run_gateway, send_request
@@ -207,6 +208,14 @@ def test_exports_mark_a_position_that_has_the_time_of_an_earlier_one(browser, st
         waypoint = page.request.get(page.url + "export.gpx").text().split("<wpt")[3]
         assert "<time>" not in waypoint
         assert "or later" in waypoint
+
+
+def test_poll_dates_a_streamed_position_although_its_age_is_loose():
+    sighting = merge_view(Sighting(1, "ana"), ANA, 1, time.monotonic())
+    view = create_view(1, "ana", position=(39.5, -121), fix_age_s=60, sequence=2)
+    sighting = merge_streamed_view(sighting, view)
+    assert sighting.get_exact_fix_time() is None
+    assert merge_view(sighting, view, 1, time.monotonic()).get_exact_fix_time() is not None
 
 
 def test_log_of_format_1_opens_whole(tmp_path):

@@ -1,6 +1,7 @@
 """The page alarms once for each call for help, and no slip of the hand hides one."""
 
 import re
+import shutil
 
 import pytest
 from msgspec.structs import replace
@@ -196,3 +197,20 @@ def test_urgent_message_to_another_channel_raises_an_alarm(browser, tmp_path):
     if texts == ["MAYDAY on #all"]:
         raise MissingAlarmError("the message to #crew raised no alarm")
     assert texts == ["MAYDAY on #crew", "MAYDAY on #all"]
+
+
+def test_wiped_radio_clears_the_call_that_it_has_adopted(browser, tmp_path):
+    with LiveMesh(tmp_path) as mesh, open_node_page(browser, mesh.data_directory, "ana") as page:
+        with mesh.connect("ana") as ana:
+            ana.set_emergency("trapped")
+        expect(page.locator("#alarm-list small")).to_contain_text("· another radio has it")
+        mesh.run_drill("kill", "ana")
+        expect(page.locator("#connection-banner")).to_be_visible()
+        shutil.rmtree(mesh.data_directory / "nodes" / "1")
+        mesh.run_drill("start", "ana")
+        expect(page.locator("#connection-banner")).to_be_hidden()
+        with mesh.connect("ana") as ana:
+            wait_until(lambda: ana.get_node("ana").calls)
+        page.once("dialog", lambda dialog: dialog.accept())
+        page.get_by_role("button", name="Clear SOS").click()
+        expect(page.locator("#alarm-list li")).to_have_text([re.compile("trapped.*since cleared")])

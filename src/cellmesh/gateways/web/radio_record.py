@@ -190,7 +190,8 @@ def _set_position(sighting: Sighting, position: Position, fix_at: float | None) 
     has_moved = position != sighting.position
     sighting.latitude, sighting.longitude = astuple(position)
     if fix_at is not None:
-        if not (has_moved or sighting.is_fix_age_minimum or _is_later(fix_at, sighting.fix_at)):
+        is_undated = has_moved or sighting.get_exact_fix_time() is None
+        if not (is_undated or _is_later(fix_at, sighting.fix_at)):
             return
     elif sighting.fix_at is not None and not (has_moved and sighting.is_fix_age_minimum):
         sighting.is_fix_age_maximum |= has_moved
