@@ -7,12 +7,18 @@ from pathlib import Path
 
 import pytest
 
+from cellmesh.client.model import Cell, Emergency, Version
+from cellmesh.gateways.bridge.calls import CallTracker
+from cellmesh.gateways.bridge.feed import Feed
+from cellmesh.gateways.bridge.items import Alert
+from cellmesh.gateways.bridge.store import BridgeStore
 from tests.support.gateways import run_gateway
 from tests.support.live_mesh import LiveMesh, wait_until
 from tests.support.meshtastic_client import open_client
 from tests.support.mqtt_client import MqttClient
 from tests.support.scripted_servers import ScriptedTakServer
 from tests.support.servers import BridgeGateway, Mosquitto
+from tests.support.stub_node import create_view
 
 ARCHIVE_PATH = Path(__file__).parent / "fixtures" / "8798128f-gateways.tar.xz"
 
@@ -58,6 +64,18 @@ def test_tak_keeps_its_queue_and_its_imported_place(tmp_path, mesh):
         assert "leg broken" in server.wait_for_event(type="b-a-o-tbl").findtext("detail/remarks")
         wait_until(lambda: list_sent_texts(mesh) == ["sent before", "Dana: queued chat"])
         assert "Snag" not in [each.place.name for each in ana.list_places()]
+
+
+@pytest.mark.parametrize(("call_id", "is_active"), [(None, False), ("0000002a-1", True)])
+def test_stored_call_ends_by_a_clear_of_that_release_but_not_by_another_calls(
+    tmp_path, call_id, is_active
+):
+    with tarfile.open(ARCHIVE_PATH) as archive:
+        archive.extractall(tmp_path, filter="data")
+    feed = Feed(BridgeStore(tmp_path / "mesh" / "gateways" / "tak-1.sqlite", lambda: True))
+    cell = Cell(Emergency(False, "", call_id), Version(2**40, 7, 1), 30)
+    CallTracker(feed).record_view(create_view(2, "ben", emergency=cell), None, lambda cell: None)
+    assert feed.get_item(Alert, "alert/ben").is_active == is_active
 
 
 def test_meshtastic_keeps_what_was_read(mesh):

@@ -96,11 +96,15 @@ def _end_alert(alert: Alert, view: NodeView) -> Alert:
 
 
 def _is_converted_call_replaced(alert: Alert, view: NodeView) -> bool:
-    """A release without call IDs ended a call by any later write, which left no trace of it."""
+    """A release without call IDs ended a call by any later write, which left no trace of it.
+
+    The cell of such a write has no `call_id`, or one with the number 0.
+    """
     cell = view.emergency
     return bool(
         alert.is_converted
         and cell
+        and (cell.value.call_id or "-0").endswith("-0")
         and alert.version
         and get_version_order(cell.version) > get_version_order(alert.version)
     )
