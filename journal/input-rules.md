@@ -26,8 +26,8 @@ approximate position; correct those in `nodes.csv`. The table of `--nodes` revea
 or more, so prefer `--info`.
 
 A UTM zone needs its band letter, `north` or `south`. `S` is the band from 32° to 40° north if the
-northing lies in it, and otherwise means south. In zones 19 to 21, where both readings are plausible,
-such a position is refused.
+northing lies in it, and otherwise means south. In zones 19 to 21 and the east of zone 18, where both
+readings are plausible, such a position is refused.
 
 ### Other column names
 
@@ -73,7 +73,7 @@ misspelling. A row of data above the first header is refused, and so is a spread
 
 Two double quotes that merge several CSV rows into one value, as ditto marks do, are refused. So is a
 title that resembles a data row with another delimiter, or with spaces and a kind, an action or
-the names of nodes in their columns.
+the names of nodes in their columns. In a node list, a title's position must be in parentheses.
 
 ## Links
 

@@ -93,7 +93,7 @@ def test_intended_deliveries_include_recipients_that_are_cut_off(history):
     result = history.check()
     assert result.summary["cut_off_s"] == {"node-2": 600}
     assert [" ".join(line.split()) for line in format_result(result).splitlines()[1:4]] == [
-        "Delivered 50% (1 of 2 pairs of a message and a recipient)",
+        "Delivered 25% (1 of 4 pairs of a message and a recipient)",
         "in steady contact 100%",
         "Cut off node-2 for 10 min",
     ]

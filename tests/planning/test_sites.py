@@ -155,8 +155,9 @@ def test_compare_runs_each_plan_with_each_preset_and_seed(ridge, tmp_path):
 def create_outcome(label, *ratios_and_delays):
     def create_result(ratio, delay_s):
         figures = {"sample_count": 1, "p99": delay_s, "p95": 1, "max": 1}
-        summary = dict.fromkeys(("message_delay_s", "position_staleness_s"), figures)
-        summary |= {"intended_delivery_count": not math.isnan(ratio), "message_on_time_ratio": 1}
+        keys = ("message_delay_s", "intended_delay_s", "position_staleness_s")
+        summary = dict.fromkeys(keys, figures) | {"connected_radio_share": 1}
+        summary |= {"intended_delivery_count": not math.isnan(ratio), "intended_on_time_ratio": 1}
         return CaseResult(None, {}, summary | {"intended_delivery_ratio": ratio}, 0)
 
     return PlanResult(Plan(label, None), [create_result(*each) for each in ratios_and_delays])

@@ -75,7 +75,7 @@ def test_any_coordinate_system_gives_the_same_elevations(
 def test_elevations_without_a_unit_are_refused_if_the_coordinates_are_in_feet(tmp_path):
     transform = rasterio.Affine(300, 0, 6.85e6, 0, -300, 2.15e6)
     write_ridge_scenario(tmp_path, crs="EPSG:2226", transform=transform)
-    with pytest.raises(InputError, match=r"US survey foot.*--units ft"):
+    with pytest.raises(InputError, match=r"US survey foot.*elevation_unit"):
         load_scenario(tmp_path)
 
 

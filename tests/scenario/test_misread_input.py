@@ -434,9 +434,9 @@ EVENTS_CSV = "time_s,action,nodes,notes\n10,heal\n"
     ("file_name", "template", "title"),
     [
         ("nodes.csv", NODES_CSV + '\n"{}"\nname,kind,lat,lon\n', "Updated August 1, 2026"),
-        ("nodes.csv", NODES_CSV + '\n"{}"\nname,kind,lat,lon\n', "Base camp 39.37 -121.02"),
+        ("nodes.csv", NODES_CSV + '\n"{}"\nname,kind,lat,lon\n', "Base camp (39.37 -121.02)"),
         ("nodes.csv", '"{}"\n' + NODES_CSV, "Millbrook Valley (39.37, -121.02)"),
-        ("nodes.csv", '"{}"\n' + NODES_CSV, "Millbrook Valley 39.37N 121.02W"),
+        ("nodes.csv", '"{}"\n' + NODES_CSV, "Millbrook Valley (39.37N 121.02W)"),
         ("links.csv", "from,to,rssi\nridge,anna,-90\n\n{}\nfrom,to,rssi\n", "Measured August 2026"),
         ("messages.csv", MESSAGES_CSV + "\n{}\n" + MESSAGES_CSV, "2nd shift radio traffic"),
         ("events.csv", EVENTS_CSV + "\n{}\n" + EVENTS_CSV, "2026 exercise"),

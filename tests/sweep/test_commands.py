@@ -3,6 +3,7 @@
 import json
 import re
 import signal
+import socket
 import subprocess
 import sys
 
@@ -74,6 +75,23 @@ def test_killed_command_resumes_on_a_cluster_in_the_same_directory(tmp_path, sch
 def test_invalid_scheduler_address_is_refused(address):
     result = run_command("soak", "--scheduler", address, expected_status=2)
     assert "--scheduler" in result.stderr
+
+
+def test_port_that_never_answers_is_refused(monkeypatch):
+    monkeypatch.setattr("cellmesh.sweep.cluster.CONNECT_TIMEOUT_S", 0.2)
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        address = f"tcp://127.0.0.1:{server.getsockname()[1]}"
+        result = run_command("soak", "--scheduler", address, expected_status=2)
+    assert "no scheduler answered" in result.stderr
+
+
+@pytest.mark.parametrize("scheme", ["tls", "http"])
+def test_unusable_scheme_is_refused_without_a_traceback(scheme, scheduler):
+    arguments = ("soak", "--scheduler", scheduler.replace("tcp", scheme))
+    with start_cellmesh(*arguments, stderr=subprocess.PIPE) as process:
+        error_text = process.stderr.read()
+        assert process.wait() == 2
+    assert "cannot connect" in error_text and "Traceback" not in error_text
 
 
 def test_missing_extra_is_named(monkeypatch):

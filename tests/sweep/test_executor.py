@@ -136,6 +136,20 @@ def test_task_outlives_more_workers_than_dask_allows(tmp_path, cluster):
     assert sweep.result(TIMEOUT_S) == [1, 4, 9]
 
 
+def test_task_of_a_frozen_worker_is_repeated(tmp_path, cluster, monkeypatch, caplog):
+    (tmp_path / "hold-1").touch()
+    frozen_worker = cluster.start_worker()
+    sweep = start_sweep(create_tasks(tmp_path, [1]), None, cluster.address)
+    wait_for_attempt(tmp_path, 1)
+    frozen_worker.send_signal(signal.SIGSTOP)
+    with monkeypatch.context() as patch:  # Only the frozen worker meets the lower limit.
+        patch.setattr("cellmesh.sweep.cluster.MAX_SILENT_POLL_COUNT", 2)
+        wait_until(lambda: "the silent worker" in caplog.text)
+    (tmp_path / "hold-1").unlink()
+    cluster.start_worker()
+    assert sweep.result(TIMEOUT_S) == [1]
+
+
 def test_interruption_ends_the_runs_on_the_cluster(tmp_path, cluster):
     (tmp_path / "hold-1").touch()
     cluster.start_worker(thread_count=2)

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from cellmesh.analysis.metrics.percentiles import Figures
 from cellmesh.analysis.report.formatting import format_count, format_duration, format_share
 from cellmesh.analysis.verdicts import Outcome
+from cellmesh.scenario.model import Scenario
 
 MAX_NAMED_NODE_COUNT = 5
 
@@ -21,9 +22,14 @@ def _describe_cut_off_nodes(cut_off_s: Mapping[str, float]) -> str:
     return join_first_texts(texts) or "no node"
 
 
-def _describe_removal(names: Sequence[str], message_count: int) -> str:
+def describe_removal(names: Sequence[str], message_count: int) -> str:
     suffix = f", with {format_count(message_count, 'message')} from or to them"
     return join_first_texts(names) + (suffix if message_count else "")
+
+
+def describe_removed_nodes(scenario: Scenario) -> str:
+    """Return the suffix of a title, which is empty without `--without`."""
+    return f", without {join_first_texts(scenario.removed_nodes)}" if scenario.removed_nodes else ""
 
 
 def _describe_critical_repeater(repeater: Figures | None) -> str:
@@ -39,7 +45,7 @@ def list_topology_rows(summary: Figures) -> list[tuple[str, str]]:
     """Return (label, text) for who was cut off, what was removed and the critical repeater."""
     rows = [
         ("Cut off", _describe_cut_off_nodes(summary["cut_off_s"])),
-        ("Removed", _describe_removal(summary["removed_nodes"], summary["removed_message_count"])),
+        ("Removed", describe_removal(summary["removed_nodes"], summary["removed_message_count"])),
         ("Most needed repeater", _describe_critical_repeater(summary["critical_repeater"])),
     ]
     return [(label, text) for label, text in rows if text]

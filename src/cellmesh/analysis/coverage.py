@@ -1,17 +1,17 @@
 """Repeater coverage of a scenario, from its true links. No protocol runs and no event applies."""
 
+import itertools
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from cellmesh.channel.mobility import Mobility
 from cellmesh.channel.propagation import Propagation
 from cellmesh.scenario.model import COVERAGE_SEED_COUNT, NodeKind, Scenario, to_microseconds
 
-MIN_SAMPLE_PERIOD_S = 60
-MAX_SAMPLE_COUNT = 91
+MAX_SAMPLE_PERIOD_S = 60
 
 NodeSet = int  # Bit i stands for the node with index i.
 
@@ -108,8 +108,21 @@ def list_sample_times_s(scenario: Scenario) -> list[float]:
     if not any(node.track for node in scenario.nodes):
         return [0]
     duration_s = scenario.settings.duration_s
-    count = min(MAX_SAMPLE_COUNT, int(duration_s // MIN_SAMPLE_PERIOD_S) + 2)
+    count = int(duration_s // MAX_SAMPLE_PERIOD_S) + 2
     return [duration_s * index / (count - 1) for index in range(count)]
+
+
+def merge_sample_times(scenario: Scenario) -> dict[float, int]:
+    """Return by time how many samples it stands for: itself, and those until any node moves."""
+    mobility = Mobility.from_nodes(scenario.nodes)
+    weights: dict[float, int] = {}
+    first_s, previous_m = 0.0, np.empty(0)
+    for time_s in list_sample_times_s(scenario):
+        positions_m = mobility.compute_positions_m(to_microseconds(time_s))
+        if not np.array_equal(positions_m, previous_m):
+            first_s, previous_m = time_s, positions_m
+        weights[first_s] = weights.get(first_s, 0) + 1
+    return weights
 
 
 def _rank_repeaters(cut_off_counts: NDArray[np.int64], sole_counts: NDArray[np.int64]) -> list[int]:
@@ -118,15 +131,36 @@ def _rank_repeaters(cut_off_counts: NDArray[np.int64], sole_counts: NDArray[np.i
     return [1 + sum(other > score for other in scores) for score in scores]
 
 
-class _Survey(NamedTuple):
-    """The samples of one seed."""
+class _Survey:
+    """Totals over the samples, whose size does not depend on their number."""
 
-    repeater_counts: NDArray[np.int64]  # [time, node]
-    is_disconnected: NDArray[np.bool_]  # [time, node]
-    served_counts: NDArray[np.int64]  # [time, repeater]
-    cut_off_counts: NDArray[np.int64]  # [time, repeater]
-    sole_time_counts: NDArray[np.int64]  # [repeater, node]
-    is_ever_cut_off: NDArray[np.bool_]  # [repeater, node]
+    def __init__(self, is_repeater: NDArray[np.bool_], seed_count: int) -> None:
+        self._is_repeater = is_repeater
+        node_count, repeater_count = len(is_repeater), int(is_repeater.sum())
+        # [node, number of repeaters in range]
+        self.repeater_histograms = np.zeros((node_count, repeater_count + 2), np.int64)
+        self.disconnected_totals = np.zeros(node_count, np.int64)
+        self.served_totals = np.zeros(repeater_count, np.int64)
+        self.cut_off_totals = np.zeros((seed_count, repeater_count), np.int64)
+        self.max_cut_off_counts = np.zeros(repeater_count, np.int64)
+        self.sole_totals = np.zeros((seed_count, repeater_count, node_count), np.int64)
+        self.is_ever_cut_off = np.zeros((repeater_count, node_count), bool)
+
+    def add_sample(self, links: NDArray[np.bool_], seed_index: int, weight: int) -> None:
+        is_served = links[self._is_repeater] & ~self._is_repeater
+        is_disconnected, is_cut_off = _analyse_graph(links, self._is_repeater)
+        repeater_counts, cut_off_counts = is_served.sum(axis=0), is_cut_off.sum(axis=1)
+        self.repeater_histograms[np.arange(len(links)), repeater_counts] += weight
+        self.disconnected_totals += weight * is_disconnected
+        self.served_totals += weight * is_served.sum(axis=1)
+        self.cut_off_totals[seed_index] += weight * cut_off_counts
+        np.maximum(self.max_cut_off_counts, cut_off_counts, out=self.max_cut_off_counts)
+        self.sole_totals[seed_index] += weight * (is_served & (repeater_counts == 1))
+        self.is_ever_cut_off |= is_cut_off
+
+    def compute_median_repeater_count(self, node: int) -> int:
+        histogram = self.repeater_histograms[node]
+        return int(np.median(np.arange(len(histogram)).repeat(histogram)))
 
 
 def iterate_links(
@@ -140,20 +174,6 @@ def iterate_links(
             yield propagation.compute_links(to_microseconds(time_s))
 
 
-def _summarize_samples(samples: Sequence[tuple[NDArray[np.bool_], ...]]) -> _Survey:
-    # The axes are [time, repeater, node], or [time, node].
-    is_served, is_disconnected, is_cut_off = map(np.array, zip(*samples, strict=True))
-    repeater_counts = is_served.sum(axis=1)
-    return _Survey(
-        repeater_counts,
-        is_disconnected,
-        is_served.sum(axis=2),
-        is_cut_off.sum(axis=2),
-        (is_served & (repeater_counts == 1)[:, None]).sum(axis=0),
-        is_cut_off.max(axis=0),
-    )
-
-
 def list_seeds(scenario: Scenario, count: int = COVERAGE_SEED_COUNT) -> list[int]:
     return list(range(scenario.settings.seed, scenario.settings.seed + count))
 
@@ -164,29 +184,26 @@ def compute_coverage(scenario: Scenario, seeds: Sequence[int] = ()) -> Coverage:
     is_repeater = np.array([node.kind is NodeKind.REPEATER for node in scenario.nodes])
     repeaters = np.flatnonzero(is_repeater)
     seeds = seeds or [scenario.settings.seed]
-    samples = [
-        (links[is_repeater] & ~is_repeater, *_analyse_graph(links, is_repeater))
-        for links in iterate_links(scenario, seeds, list_sample_times_s(scenario))
-    ]
-    surveys = [_summarize_samples(samples[index :: len(seeds)]) for index in range(len(seeds))]
-    repeater_counts = np.concatenate([survey.repeater_counts for survey in surveys])
-    is_disconnected = np.concatenate([survey.is_disconnected for survey in surveys])
-    served_counts = np.concatenate([survey.served_counts for survey in surveys])
-    cut_off_counts = np.concatenate([survey.cut_off_counts for survey in surveys])
-    sample_count = len(repeater_counts)
-    sole_shares = np.sum([survey.sole_time_counts for survey in surveys], axis=0) / sample_count
-    is_ever_cut_off = np.any([survey.is_ever_cut_off for survey in surveys], axis=0)
-    ranks_by_seed = [
-        _rank_repeaters(survey.cut_off_counts.sum(axis=0), survey.sole_time_counts.sum(axis=1))
-        for survey in surveys
-    ]
+    weights = merge_sample_times(scenario)
+    survey = _Survey(is_repeater, len(seeds))
+    for (weight, seed_index), links in zip(
+        itertools.product(weights.values(), range(len(seeds))),
+        iterate_links(scenario, seeds, list(weights)),
+        strict=True,
+    ):
+        survey.add_sample(links, seed_index, weight)
+    sample_count = sum(weights.values()) * len(seeds)
+    sole_shares = survey.sole_totals.sum(axis=0) / sample_count
+    ranks_by_seed = list(
+        map(_rank_repeaters, survey.cut_off_totals, survey.sole_totals.sum(axis=2))
+    )
     radio_rows = [
         RadioCoverage(
             names[node],
-            float(np.mean(repeater_counts[:, node] == 0)),
-            float(np.mean(repeater_counts[:, node] == 1)),
-            float(is_disconnected[:, node].mean()),
-            int(np.median(repeater_counts[:, node])),
+            float(survey.repeater_histograms[node, 0] / sample_count),
+            float(survey.repeater_histograms[node, 1] / sample_count),
+            float(survey.disconnected_totals[node] / sample_count),
+            survey.compute_median_repeater_count(int(node)),
             names[repeaters[sole_shares[:, node].argmax()]] if sole_shares[:, node].any() else None,
         )
         for node in np.flatnonzero(~is_repeater)
@@ -194,12 +211,12 @@ def compute_coverage(scenario: Scenario, seeds: Sequence[int] = ()) -> Coverage:
     repeater_rows = [
         RepeaterCoverage(
             names[node],
-            float(served_counts[:, row].mean()),
+            float(survey.served_totals[row] / sample_count),
             float(sole_shares[row].sum()),
-            float(cut_off_counts[:, row].mean()),
-            int(cut_off_counts[:, row].max()),
-            tuple(names[radio] for radio in np.flatnonzero(is_ever_cut_off[row])),
-            float(is_disconnected[:, node].mean()),
+            float(survey.cut_off_totals[:, row].sum() / sample_count),
+            int(survey.max_cut_off_counts[row]),
+            tuple(names[radio] for radio in np.flatnonzero(survey.is_ever_cut_off[row])),
+            float(survey.disconnected_totals[node] / sample_count),
             tuple(ranks[row] for ranks in ranks_by_seed),
         )
         for row, node in enumerate(repeaters)

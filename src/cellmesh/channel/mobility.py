@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from cellmesh.channel.draws import Floats
 from cellmesh.scenario.geometry import METRES_PER_DEGREE
-from cellmesh.scenario.model import Node
+from cellmesh.scenario.model import Node, compute_grid_origin
 
 Waypoint = tuple[float, float, float]  # time_s, latitude, longitude
 
@@ -46,15 +46,13 @@ class Projection:
 class Mobility:
     """Positions as a pure function of time. Queries are fastest in increasing time order."""
 
-    def __init__(self, tracks: Sequence[Sequence[Waypoint]]) -> None:
+    def __init__(
+        self, tracks: Sequence[Sequence[Waypoint]], origin: tuple[float, float] | None = None
+    ) -> None:
         """Take one or more waypoints for each node, in increasing time order."""
         self.node_count = len(tracks)
-        # A median, rounded, so that removing a few nodes rarely moves the shadowing grid.
         self.projection = Projection(
-            *(
-                round(sorted(track[0][axis] for track in tracks)[self.node_count // 2], 1)
-                for axis in (1, 2)
-            )
+            *(origin or compute_grid_origin([track[0][1:] for track in tracks]))
         )
         # A segment starts at each waypoint. One more, with zero velocity, precedes each track.
         padded = np.array([point for track in tracks for point in (track[0], *track)], np.float64)
@@ -68,8 +66,8 @@ class Mobility:
         self._select_segments(self._first_segments[:-1].copy(), -math.inf)
 
     @classmethod
-    def from_nodes(cls, nodes: Sequence[Node]) -> Self:
-        return cls([node.track or [(0, node.latitude, node.longitude)] for node in nodes])
+    def from_nodes(cls, nodes: Sequence[Node], origin: tuple[float, float] | None = None) -> Self:
+        return cls([node.track or [(0, node.latitude, node.longitude)] for node in nodes], origin)
 
     def compute_positions_m(self, time_us: int) -> Floats:
         """Return the rows (east_m, north_m), with a column for each node."""

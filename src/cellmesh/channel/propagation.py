@@ -58,14 +58,15 @@ class _Antennas(NamedTuple):
 class Propagation:
     """Gains are linear, so that only exactly rounded arithmetic decides a reception.
 
-    Draws are keyed by node name, so a link does not change when another node is removed.
+    Draws are keyed by node name and by the square from `Scenario.grid_origin`, so a link does not
+    change when `Scenario.replace_nodes` adds or removes another node.
     """
 
     def __init__(self, scenario: Scenario, terrain_source: "Propagation | None" = None) -> None:
         """`terrain_source` lends its cache. Its scenario may differ in seed and `[channel]`."""
         nodes, settings = scenario.nodes, scenario.settings
         self._scenario, self._terrain_source = scenario, terrain_source
-        self.mobility = Mobility.from_nodes(nodes)
+        self.mobility = Mobility.from_nodes(nodes, scenario.grid_origin)
         self.node_keys: Keys = np.array(
             [derive_key(settings.seed, "node", node.name) for node in nodes], np.uint64
         )

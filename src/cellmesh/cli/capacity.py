@@ -85,6 +85,7 @@ def capacity_command(
 
     The exit status is as for `cellmesh run`. The baselines' violations do not affect it.
     """
+    from cellmesh.analysis.conclusions import describe_removed_nodes
     from cellmesh.planning.capacity import CapacitySearch
     from cellmesh.planning.cases import write_results
     from cellmesh.planning.charts import draw_capacity
@@ -105,23 +106,24 @@ def capacity_command(
             protocols = (DEFAULT_PROTOCOL,)
         scenario = load_edited_scenario(scenario_source, None, name_lists, duration_s)
         series = derive_series(scenario, radio_factors, message_factors, seeds)
-        name = escape_text(scenario.name)
+        name = escape_text(scenario.name + describe_removed_nodes(scenario))
     search = CapacitySearch({each: list_capacity_variants(each) for each in protocols}, series)
     sweep = experiment.open_experiment(output_directory, "capacity", job_count, scheduler)
     with sweep as (directory, executor):
         curves = search.measure_curves(executor, experiment.print_progress)
         results = [result for curve in curves for result in curve.results]
-        write_results(
-            directory / experiment.RESULTS_FILE_NAME,
-            results,
-            unit=series.unit,
-            delivery_capacity={curve.protocol: curve.delivery_capacity for curve in curves},
-            capacity={curve.protocol: curve.capacity for curve in curves},
-            promise_capacity={curve.protocol: curve.promise_capacity for curve in curves},
-        )
         duration_s = results[0].case.scenario.settings.duration_s
-        title = f"{name}: {duration_s:g} s, seeds {','.join(map(str, seeds))}"
-        draw_capacity(directory / experiment.CHART_FILE_NAME, title, curves)
+        title = f"{name}: {duration_s:g} s, the worst of seeds {','.join(map(str, seeds))}"
+        with experiment.stage_output(directory) as staging_directory:
+            write_results(
+                staging_directory / experiment.RESULTS_FILE_NAME,
+                results,
+                unit=series.unit,
+                delivery_capacity={curve.protocol: curve.delivery_capacity for curve in curves},
+                capacity={curve.protocol: curve.capacity for curve in curves},
+                promise_capacity={curve.protocol: curve.promise_capacity for curve in curves},
+            )
+            draw_capacity(staging_directory / experiment.CHART_FILE_NAME, title, curves)
         table = format_table(list_capacity_rows(curves))
         text = "\n".join([title, table, "", *list_capacity_conclusions(curves)])
         experiment.finish_experiment(directory, text, results)

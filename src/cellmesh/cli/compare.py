@@ -105,14 +105,14 @@ def compare_command(
     variants = select_comparison_variants(protocols, scenario, variant_names)
     with sweep as (directory, executor):
         results = measure_variants(scenario, variants, executor, experiment.print_progress)
-        write_results(directory / experiment.RESULTS_FILE_NAME, results)
-
         rows = select_rows(results)
         title = (
             f"{escape_text(scenario.name)}: {len(scenario.nodes)} nodes, "
             f"{scenario.settings.duration_s:g} s, seed {scenario.settings.seed}"
         )
-        draw_comparison(directory / experiment.CHART_FILE_NAME, title, rows)
+        with experiment.stage_output(directory) as staging_directory:
+            write_results(staging_directory / experiment.RESULTS_FILE_NAME, results)
+            draw_comparison(staging_directory / experiment.CHART_FILE_NAME, title, rows)
         conclusions = map(escape_text, list_comparison_conclusions(rows))
         text = "\n".join([title, format_table(list_comparison_rows(rows)), *conclusions])
         experiment.finish_experiment(directory, text, results)
@@ -132,6 +132,8 @@ def _list_plans(
         plans.append(Plan(f"without {text}", remove_listed_nodes(scenario, (text,))))
     for source in dict.fromkeys(alternative_sources):
         alternative = load_edited_scenario(source, None, (), duration_s)
+        if alternative.is_near_nodes(scenario.grid_origin):  # Shared links get equal shadowing.
+            alternative = alternative.pin_grid_origin(scenario.grid_origin)
         plans.append(Plan(f"as in {source}", experiment.add_missing_messages(alternative)))
     return plans
 
@@ -155,7 +157,8 @@ def _compare_plans(
         plans, DEFAULT_PROTOCOL, seeds, executor, experiment.print_progress
     )
     results = [result for outcome in outcomes for result in outcome.results]
-    write_results(directory / experiment.RESULTS_FILE_NAME, results)
+    with experiment.stage_output(directory) as staging_directory:
+        write_results(staging_directory / experiment.RESULTS_FILE_NAME, results)
     title = (
         f"{scenario.name}, on {describe_ground(scenario)}: {scenario.settings.duration_s:g} s, "
         f"ranges over seeds {','.join(map(str, seeds))}"

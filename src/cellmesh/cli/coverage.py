@@ -178,6 +178,7 @@ def coverage_command(
 
     SCENARIO is a directory, a node list or the name of a bundled example; by default, millbrook.
     """
+    from cellmesh.analysis.conclusions import describe_removed_nodes
     from cellmesh.analysis.coverage import compute_coverage, list_seeds
     from cellmesh.planning.link_sources import list_repeater_sources
     from cellmesh.planning.repeater_links import list_repeater_links
@@ -194,7 +195,7 @@ def coverage_command(
     title = (
         f"{escape_text(scenario.name)}, {seed_text}: "
         f"{len(coverage.radios)} radios, {len(coverage.repeaters)} repeaters, "
-        f"on {escape_text(describe_ground(scenario))}"
+        f"on {escape_text(describe_ground(scenario) + describe_removed_nodes(scenario))}"
     )
     if map_path:
         from cellmesh.planning.coverage_map import draw_coverage_map

@@ -1,6 +1,7 @@
 """What `cellmesh compare`, `capacity` and `sites` share: options, progress and exit status."""
 
 import contextlib
+import shutil
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -23,6 +24,7 @@ if TYPE_CHECKING:
 TABLE_FILE_NAME = "table.txt"
 CHART_FILE_NAME = "chart.png"
 RESULTS_FILE_NAME = "results.json"
+STAGING_DIRECTORY_NAME = ".cellmesh-incomplete"
 
 
 def create_protocol_option(default_help: str) -> Callable[[FC], FC]:
@@ -89,9 +91,23 @@ def open_experiment(
     from cellmesh.sweep.executor import open_executor
 
     with select_output_directory(output_directory, default_name) as directory:
+        shutil.rmtree(directory / STAGING_DIRECTORY_NAME, ignore_errors=True)  # After a SIGKILL.
         create_empty_directory(directory)
         with open_executor(job_count, scheduler) as executor:
             yield directory, executor
+
+
+@contextlib.contextmanager
+def stage_output(directory: Path) -> Iterator[Path]:
+    """Yield a directory whose files move to `directory` only once all of them are written."""
+    staging_directory = directory / STAGING_DIRECTORY_NAME
+    staging_directory.mkdir()
+    try:
+        yield staging_directory
+        for path in list(staging_directory.iterdir()):
+            path.rename(directory / path.name)
+    finally:
+        shutil.rmtree(staging_directory, ignore_errors=True)
 
 
 def add_missing_messages(scenario: Scenario) -> Scenario:

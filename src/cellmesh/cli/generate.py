@@ -114,7 +114,7 @@ def generate_command(output_directory: Path, source: str | None, **options: Any)
         scenario = create_from_parameters(options)
     else:
         scenario = create_from_nodes(source, options)
-    write_scenario(scenario, output_directory)
+    write_scenario(scenario.pin_grid_origin(), output_directory)
     repeater_count = sum(node.kind is NodeKind.REPEATER for node in scenario.nodes)
     click.echo(
         f"Wrote {output_directory}: {len(scenario.nodes) - repeater_count} radios, "

@@ -31,7 +31,8 @@ def import_command(paths: tuple[Path, ...], output_directory: Path, kind: str | 
 
     nodes = merge_node_lists(paths, NodeKind(kind) if kind else None)
     settings = Settings()
-    write_scenario(Scenario(output_directory.name, settings, tuple(nodes)), output_directory)
+    scenario = Scenario(output_directory.name, settings, tuple(nodes))
+    write_scenario(scenario.pin_grid_origin(), output_directory)
     kind_counts = Counter(node.kind for node in nodes)
     click.echo(
         f"Wrote {output_directory}: "

@@ -79,6 +79,7 @@ def sites_command(
 
     The exit status is as for `cellmesh run`.
     """
+    from cellmesh.analysis.conclusions import describe_removed_nodes
     from cellmesh.analysis.coverage import list_seeds
     from cellmesh.planning import site_report
     from cellmesh.planning.cases import write_results
@@ -121,6 +122,7 @@ def sites_command(
                 site_report.create_candidate_section(scenario, candidates, single_gains)
             )
         title = f"Repeater sites for {scenario.name}, on {describe_ground(scenario)}"
+        title += describe_removed_nodes(scenario)
         improved = add_sites(scenario, sites)
         outcomes = []
         if not skips_traffic:
@@ -139,25 +141,28 @@ def sites_command(
                     list_plan_conclusions(outcomes),
                 )
             )
-        _write_scenario_and_map(directory, escape_text(title), improved)
         results = [result for outcome in outcomes for result in outcome.results]
-        write_results(
-            directory / experiment.RESULTS_FILE_NAME,
-            results,
-            sites=[
-                {"name": site.name, "latitude": site.latitude, "longitude": site.longitude}
-                for site in sites
-            ],
-            shortfalls=list(map(asdict, shortfalls)),
-        )
         caveat = describe_ground_caveat(scenario)
-        site_report.write_site_page(
-            directory / PAGE_FILE_NAME,
-            title,
-            [caveat, *experiment.list_broken_promises(results)],
-            sections,
-            directory / MAP_FILE_NAME,
-        )
+        with experiment.stage_output(directory) as staging_directory:
+            _write_scenario_and_map(
+                staging_directory, escape_text(title), improved.pin_grid_origin()
+            )
+            write_results(
+                staging_directory / experiment.RESULTS_FILE_NAME,
+                results,
+                sites=[
+                    {"name": site.name, "latitude": site.latitude, "longitude": site.longitude}
+                    for site in sites
+                ],
+                shortfalls=list(map(asdict, shortfalls)),
+            )
+            site_report.write_site_page(
+                staging_directory / PAGE_FILE_NAME,
+                title,
+                [caveat, *experiment.list_broken_promises(results)],
+                sections,
+                staging_directory / MAP_FILE_NAME,
+            )
         text = "\n\n".join(
             [escape_text(title), textwrap.fill(caveat, 100), *map(_format_section, sections)]
         )

@@ -1,7 +1,7 @@
 """Experiments made of many runs: coverage, sites, comparisons and the capacity search.
 
 `cellmesh coverage` computes the links with all nodes running and no event applied. It samples
-about once a minute, 91 times at most, so a shorter outage can go unseen. Its JSON has:
+at least once a minute, so only a shorter outage can go unseen. Its JSON has:
 
 - `format_version`, `seeds`, `elevation_file`, `sample_count`: The version is 2. The file is `null`
   on flat ground. A sample is one time under one seed.
@@ -33,8 +33,8 @@ affect it.
   conclusion is the largest size at which it is 99% or more for some variant. A size has a second
   row if that is not the variant with the best delay and staleness.
 - A size is within the limits if one variant delivers 99% of messages between connected nodes
-  within 60 s and keeps position staleness p95 within 120 s. Both figures are means over the seeds;
-  a seed without messages is left out of the first. The capacity is the largest such size; smaller
+  within 60 s and keeps position staleness p95 within 120 s. Each figure is the worst seed's;
+  a seed without samples is left out. The capacity is the largest such size; smaller
   sizes that miss are named. `WITHIN` says `connected only` if `DELIVERED` is under 99%, and `no
   samples` if the run was too short, or its radios too far apart, to measure; that size does not
   pass.

@@ -2,12 +2,11 @@
 
 import itertools
 import math
-import statistics
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
-from cellmesh.planning.cases import Case, CaseResult, Variant, run_cases
+from cellmesh.planning.cases import Case, CaseResult, Variant, run_cases, validate_cases
 from cellmesh.planning.series import Series
 from cellmesh.sweep.executor import Executor
 
@@ -31,14 +30,14 @@ def compute_load_factor(on_time_ratio: float, staleness_p95_s: float) -> float:
     return max((1 - on_time_ratio) / (1 - MIN_ON_TIME_RATIO), staleness_p95_s / MAX_STALENESS_P95_S)
 
 
-def compute_sampled_mean(ratios: Iterable[float]) -> float:
-    """A seed without messages has a ratio of NaN, and is left out. If all are, return NaN."""
-    return statistics.fmean([ratio for ratio in ratios if not math.isnan(ratio)] or [math.nan])
+def select_worst_figure(figures: Iterable[float], select: Callable[[list[float]], float]) -> float:
+    """A seed without samples has a figure of NaN, and is left out. If all are, return NaN."""
+    return select([figure for figure in figures if not math.isnan(figure)] or [math.nan])
 
 
 @dataclass(frozen=True)
 class Point:
-    """One variant at one size, over all seeds."""
+    """One variant at one size, by its worst seed for each figure."""
 
     size: int
     variant: Variant
@@ -47,15 +46,15 @@ class Point:
     @property
     def delivery_ratio(self) -> float:
         """The share of all addressed recipients, whether connected or not."""
-        return compute_sampled_mean(result.intended_delivery_ratio for result in self.results)
+        return select_worst_figure((each.intended_delivery_ratio for each in self.results), min)
 
     @property
     def on_time_ratio(self) -> float:
-        return compute_sampled_mean(result.on_time_ratio for result in self.results)
+        return select_worst_figure((each.on_time_ratio for each in self.results), min)
 
     @property
     def staleness_p95_s(self) -> float:
-        return statistics.fmean(result.position_staleness_p95_s for result in self.results)
+        return select_worst_figure((each.position_staleness_p95_s for each in self.results), max)
 
     @property
     def max_staleness_s(self) -> float:
@@ -65,7 +64,7 @@ class Point:
             for result in self.results
             for kind in PROMISED_CELL_KINDS
         )
-        return max((each for each in maxima if not math.isnan(each)), default=math.nan)
+        return select_worst_figure(maxima, max)
 
     @property
     def load_factor(self) -> float:
@@ -125,6 +124,11 @@ class CapacitySearch:
     def measure_curves(
         self, executor: Executor, report_result: Callable[[CaseResult], None]
     ) -> list[Curve]:
+        validate_cases(  # The least duty cycle that a protocol needs grows with the roster.
+            Case(scenarios[0], variants[0])
+            for scenarios in self._series.scenarios.values()
+            for variants in self._variants.values()
+        )
         for result in run_cases(self._generate_cases(), executor):
             scenario, variant = result.case
             size = self._size_by_name[scenario.name]

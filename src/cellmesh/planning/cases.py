@@ -10,10 +10,11 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple, cast
 
+from cellmesh.errors import InputError
 from cellmesh.planning.routers import rank_repeaters
 from cellmesh.scenario.model import Scenario
 from cellmesh.simulation.runner import run_scenario
-from cellmesh.simulation.setup import RunSetup
+from cellmesh.simulation.setup import RunSetup, prepare_nodes
 from cellmesh.sweep.executor import Executor
 from cellmesh.sweep.tasks import Task
 
@@ -72,8 +73,18 @@ class CaseResult(NamedTuple):
         return float(self.summary["intended_delivery_ratio"]) if has_samples else math.nan
 
     @property
+    def intended_on_time_ratio(self) -> float:
+        """The share of the deliveries to all recipients that is made within 60 s."""
+        has_samples = self.summary["intended_delay_s"]["sample_count"]
+        return float(self.summary["intended_on_time_ratio"]) if has_samples else math.nan
+
+    @property
+    def connected_radio_share(self) -> float:
+        return float(self.summary["connected_radio_share"])
+
+    @property
     def on_time_ratio(self) -> float:
-        """The share of messages that arrive within 60 s."""
+        """The share of messages between radios in contact that arrive within 60 s."""
         return self.get_message_ratio("message_on_time_ratio")
 
     @property
@@ -85,6 +96,15 @@ class _RunOutcome(NamedTuple):
     options: dict[str, str]
     summary: dict[str, Any]
     exit_status: int
+
+
+def validate_cases(cases: Iterable[Case]) -> None:
+    """Raise the `InputError` of a case that its protocol refuses, before any case has run."""
+    for case in cases:
+        try:
+            prepare_nodes(RunSetup(case.scenario, case.variant.protocol, case.variant.options))
+        except InputError as error:
+            raise InputError(f"{case.describe()}: {error}") from error
 
 
 def run_cases(cases: Iterable[Case], executor: Executor) -> Iterator[CaseResult]:

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from cellmesh.planning.cases import Case, CaseResult, Variant, run_cases
+from cellmesh.planning.cases import Case, CaseResult, Variant, run_cases, validate_cases
 from cellmesh.scenario.model import Scenario
 from cellmesh.sweep.executor import Executor
 
@@ -22,6 +22,7 @@ def measure_variants(
 ) -> list[CaseResult]:
     """Return the results in the order of `variants`."""
     cases = [Case(scenario, variant) for variant in variants]
+    validate_cases({case.variant.protocol: case for case in cases}.values())
     results = {}
     for result in run_cases(cases, executor):
         results[result.case.variant] = result
@@ -33,13 +34,14 @@ def select_rows(results: Sequence[CaseResult]) -> list[Row]:
     """Return one row for a protocol with one variant, and else its best for each kind of traffic.
 
     A baseline delivers the most messages when it sends few positions, so no one setting is its
-    best. Ties go to the variant that is better at the other kind.
+    best. The best for messages delivers the most to all recipients, and then the most in 60 s.
+    Ties go to the variant that is better at the other kind.
     """
     rows = []
     for protocol in dict.fromkeys(result.case.variant.protocol for result in results):
         candidates = [result for result in results if result.case.variant.protocol == protocol]
-        for_messages = min(candidates, key=_compute_costs)
-        for_positions = min(candidates, key=lambda result: _compute_costs(result)[::-1])
+        for_messages = min(candidates, key=_compute_message_costs)
+        for_positions = min(candidates, key=_compute_position_costs)
         if len(candidates) == 1:
             rows.append(Row(protocol, for_messages))
         elif for_messages is for_positions:
@@ -50,6 +52,15 @@ def select_rows(results: Sequence[CaseResult]) -> list[Row]:
     return rows
 
 
-def _compute_costs(result: CaseResult) -> list[float]:
-    costs = (1 - result.on_time_ratio, result.position_staleness_p95_s)
+def _compute_message_costs(result: CaseResult) -> list[float]:
+    costs = (
+        1 - result.intended_delivery_ratio,
+        1 - result.on_time_ratio,
+        result.position_staleness_p95_s,
+    )
     return [math.inf if math.isnan(cost) else cost for cost in costs]
+
+
+def _compute_position_costs(result: CaseResult) -> list[float]:
+    *message_costs, staleness_s = _compute_message_costs(result)
+    return [staleness_s, *message_costs]

@@ -11,12 +11,15 @@ import numpy as np
 from cellmesh.channel.draws import Floats
 from cellmesh.channel.mobility import Projection
 from cellmesh.errors import InputError
+from cellmesh.scenario.coordinates import describe_outlier
 from cellmesh.scenario.elevation_grid import (
     confine_nodes,
     decode_elevations,
     list_coordinates,
     validate_elevations,
 )
+from cellmesh.scenario.geometry import compute_distance_m
+from cellmesh.scenario.limits import MAX_DISTANCE_FROM_CENTRE_M
 from cellmesh.scenario.model import DEFAULT_TX_POWERS_DBM, Node, NodeKind, Scenario
 from cellmesh.scenario.names import get_lookup_key
 from cellmesh.scenario.node_file import read_node_entries
@@ -43,6 +46,9 @@ def read_candidates(path: Path, scenario: Scenario) -> list[Node]:
             raise location.create_error(f"kind={node.kind}, but a candidate must be a repeater")
         if get_lookup_key(node.name) in used_keys:
             raise location.create_error(f"the scenario already has a node named {node.name!r}")
+        distance_m = compute_distance_m(node.coordinates, scenario.reference_point)
+        if distance_m > MAX_DISTANCE_FROM_CENTRE_M:
+            raise location.create_error(describe_outlier(node.coordinates, distance_m))
         candidates.append(node)
     if terrain := scenario.settings.terrain:
         try:

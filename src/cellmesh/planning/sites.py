@@ -1,13 +1,13 @@
 """The choice of repeater sites from their links. See journal/site-choice.md."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from cellmesh.analysis.coverage import iterate_links, list_sample_times_s
+from cellmesh.analysis.coverage import iterate_links, list_sample_times_s, merge_sample_times
 from cellmesh.analysis.truth.components import label_components
 from cellmesh.channel.draws import Floats, derive_key
 from cellmesh.scenario.model import Node, NodeKind, Scenario
@@ -41,7 +41,7 @@ class _Mesh(NamedTuple):
 
 
 def add_sites(scenario: Scenario, sites: Sequence[Node]) -> Scenario:
-    return replace(scenario, nodes=(*scenario.nodes, *sites))
+    return scenario.replace_nodes((*scenario.nodes, *sites))
 
 
 def _list_radios(scenario: Scenario) -> Booleans:
@@ -106,11 +106,13 @@ def measure_shortfalls(
     combined = add_sites(scenario, sites)
     node_counts = range(len(scenario.nodes), len(combined.nodes) + 1)
     is_radio = _list_radios(combined)
+    weights = merge_sample_times(scenario)
     samples = []
-    for links in iterate_links(combined, seeds, list_sample_times_s(scenario)):
+    for links in iterate_links(combined, seeds, list(weights)):
         for count in node_counts:
             mesh = _analyse_mesh(links[:count, :count], is_radio[:count])
             is_short = np.stack([mesh.repeater_counts == 0, mesh.labels != mesh.main_label])
             samples.append((is_short & is_radio[:count]).sum(axis=1))
-    means = np.reshape(samples, (-1, len(seeds), len(node_counts), 2)).mean(axis=0)
+    counts = np.reshape(samples, (-1, len(seeds), len(node_counts), 2))
+    means = np.average(counts, axis=0, weights=list(weights.values()))
     return [Shortfall(*means[:, index].T.tolist()) for index in range(len(node_counts))]

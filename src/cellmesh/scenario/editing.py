@@ -64,14 +64,15 @@ def remove_nodes(scenario: Scenario, names: Iterable[str]) -> Scenario:
         for first, second, path_loss_db in scenario.links
         if first in new_indexes and second in new_indexes
     )
+    removed_names = [scenario.nodes[index].name for index in sorted(removed_indexes)]
+    removed_message_count = len(scenario.messages) - len(messages) + unaddressed_count
     return replace(
-        scenario,
-        nodes=nodes,
+        scenario.replace_nodes(nodes),
         messages=messages,
         events=tuple(events),
         links=links,
-        removed_nodes=tuple(scenario.nodes[index].name for index in sorted(removed_indexes)),
-        removed_message_count=len(scenario.messages) - len(messages) + unaddressed_count,
+        removed_nodes=(*scenario.removed_nodes, *removed_names),
+        removed_message_count=scenario.removed_message_count + removed_message_count,
     )
 
 

@@ -18,6 +18,7 @@ from cellmesh.scenario.model import ElevationFile, Node, Scenario, Waypoint
 Floats = NDArray[np.float64]
 
 MAX_LISTED_NAME_COUNT = 5
+SEA_LEVEL_TOLERANCE_M = 2  # The noise of a survey along a shore.
 # The outline of some positions is the smallest polygon around them with these sides' normals.
 _OUTLINE_ANGLES = np.linspace(0, math.tau, 32, endpoint=False)
 _OUTLINE_NORMALS = np.column_stack([np.cos(_OUTLINE_ANGLES), np.sin(_OUTLINE_ANGLES)])
@@ -38,7 +39,9 @@ class DecodedRaster(msgspec.Struct):
 class ElevationGrid:
     """A position in it is a fractional (column, row), which is whole at a cell's centre."""
 
-    def __init__(self, raster: DecodedRaster) -> None:
+    def __init__(self, raster: DecodedRaster, min_known_m: float = -math.inf) -> None:
+        """A cell below `min_known_m` may be land or a sea floor, so it counts among the voids."""
+        self._min_known_m = min_known_m
         values = np.frombuffer(raster.elevation_bytes, np.float32)
         self.elevations_m = values.reshape(-1, raster.column_count)
         self._steps = np.array([[raster.longitude_step], [raster.latitude_step]])
@@ -89,7 +92,9 @@ class ElevationGrid:
         """Return the void cells that a path between any two of `positions` could touch."""
         left, top = np.maximum(np.floor(positions.min(axis=1)), 0).astype(int)
         right, bottom = positions.max(axis=1).astype(int) + 2
-        rows, columns = np.nonzero(np.isnan(self.elevations_m[top:bottom, left:right]))
+        rows, columns = np.nonzero(
+            ~(self.elevations_m[top:bottom, left:right] >= self._min_known_m)
+        )
         voids: Floats = np.stack([columns + left, rows + top]).astype(np.float64)
         for normal in _OUTLINE_NORMALS:
             # Interpolation reads the cells up to one column and one row away.
@@ -123,8 +128,8 @@ def compute_hillshade(elevations_m: Floats, northings_m: Floats, eastings_m: Flo
 @functools.lru_cache(maxsize=2)
 def decode_elevations(file: ElevationFile) -> ElevationGrid:
     process = subprocess.run(
-        [sys.executable, "-P", "-m", "cellmesh.scenario.formats.raster", file.name],
-        input=file.content,
+        [sys.executable, "-P", "-m", "cellmesh.scenario.formats.raster"],
+        input=msgspec.msgpack.encode(file),
         capture_output=True,
     )
     if process.returncode:
@@ -133,13 +138,18 @@ def decode_elevations(file: ElevationFile) -> ElevationGrid:
     result = msgspec.msgpack.decode(process.stdout, type=DecodedRaster | str)
     if isinstance(result, str):
         raise InputError(result)
-    return ElevationGrid(result)
+    return ElevationGrid(result, -math.inf if file.below_sea_level else -SEA_LEVEL_TOLERANCE_M)
 
 
-def validate_elevations(file: ElevationFile, nodes: Sequence[Node]) -> None:
-    """Raise `InputError` unless `file` has elevations under every path between `nodes`."""
+def validate_elevations(
+    file: ElevationFile, nodes: Sequence[Node], is_stored: bool = False
+) -> None:
+    """Raise `InputError` unless `file` has elevations under every path between `nodes`.
+
+    `is_stored` accepts cells below sea level as land, as earlier releases did.
+    """
     try:
-        _validate_grid(decode_elevations(file), nodes)
+        _validate_grid(decode_elevations(file), nodes, is_stored)
     except InputError as error:
         raise InputError(f"elevation_file={file.name!r}: {error}") from error
 
@@ -178,7 +188,7 @@ def list_coordinates(nodes: Sequence[Node]) -> tuple[NDArray[np.int64], Floats]:
     return owners, np.array([point for path in paths for point in path], np.float64)
 
 
-def _validate_grid(grid: ElevationGrid, nodes: Sequence[Node]) -> None:
+def _validate_grid(grid: ElevationGrid, nodes: Sequence[Node], is_stored: bool) -> None:
     owners, coordinates = list_coordinates(nodes)
     positions = grid.locate_cells(*coordinates.T)
     is_outside = ~grid.contains_positions(positions)
@@ -195,12 +205,24 @@ def _validate_grid(grid: ElevationGrid, nodes: Sequence[Node]) -> None:
             descriptions[MAX_LISTED_NAME_COUNT:] = [f"and {omitted_count} more"]
         raise InputError(
             f"the file covers {grid.describe_extent()}; outside it: {', '.join(descriptions)}; "
-            "use a larger file, or join tiles with `rio merge -f GTiff`"
+            "use a larger file, or join tiles with `rio merge -f GTiff --nodata -9999`"
         )
-    if (voids := grid.find_voids(positions)).size:
+    if not (cells := grid.find_voids(positions)).size:
+        return
+    elevations_m = grid.elevations_m[cells[1].astype(int), cells[0].astype(int)]
+    voids = cells[:, np.isnan(elevations_m)]
+    if voids.size:
         (latitude,), (longitude,) = grid.locate_coordinates(voids[:, :1])
         raise InputError(
             f"the area between the nodes has cells without an elevation (void_count="
             f"{voids.shape[1]:,}), the first at {latitude:.5f},{longitude:.5f}; "
-            "use a void-filled file that covers all nodes"
+            "use a void-filled file that covers all nodes, and lacks no tile"
         )
+    if is_stored:
+        return
+    (latitude,), (longitude,) = grid.locate_coordinates(cells[:, [elevations_m.argmin()]])
+    raise InputError(
+        f"the area between the nodes has cells below sea level, down to {elevations_m.min():.0f} m "
+        f"at {latitude:.5f},{longitude:.5f}; under [terrain] in scenario.toml, set "
+        'below_sea_level = "water" for a sea floor, or "land"'
+    )

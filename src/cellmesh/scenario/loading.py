@@ -17,10 +17,10 @@ from cellmesh.scenario.error_log import FileErrors
 from cellmesh.scenario.event_file import read_events
 from cellmesh.scenario.link_file import read_links
 from cellmesh.scenario.message_file import read_messages
-from cellmesh.scenario.model import Scenario, Settings
+from cellmesh.scenario.model import MAX_GRID_ORIGIN_DISTANCE_M, Scenario, Settings
 from cellmesh.scenario.names import NodeLookup
 from cellmesh.scenario.node_file import read_nodes
-from cellmesh.scenario.notices import log_notices
+from cellmesh.scenario.notices import log_notices, warn_of_idle_time
 from cellmesh.scenario.settings_file import read_settings
 from cellmesh.scenario.track_file import read_tracks
 
@@ -75,18 +75,18 @@ def decode_file_name(name: str) -> str:
 
 def read_files(
     name: str, files: ScenarioFiles, duration_s: float | None, is_stored: bool = False
-) -> tuple[Scenario, bool]:
+) -> tuple[Scenario, float]:
     """Raise the errors of all files together. The other files need a valid node list.
 
-    Also return whether `duration_s` shortens the scenario.
+    Also return the scenario's own duration, which `duration_s` replaces.
     """
     paths, errors = files.paths, FileErrors()
     scenario = Scenario(name, Settings(), ())
     if "scenario" in paths:
         with errors.capture_error():
             scenario = replace(scenario, settings=read_settings(paths["scenario"]))
-    duration_s = scenario.settings.duration_s if duration_s is None else duration_s
-    is_shortened = duration_s < scenario.settings.duration_s
+    own_duration_s = scenario.settings.duration_s
+    duration_s = own_duration_s if duration_s is None else duration_s
     scenario = replace(scenario, settings=replace(scenario.settings, duration_s=duration_s))
     with errors.capture_error():
         lookup = NodeLookup(read_nodes(paths["nodes"], is_stored))
@@ -103,13 +103,19 @@ def read_files(
                 with errors.capture_error():
                     scenario = replace(scenario, **{stem: read_rows(paths[stem], lookup)})
     errors.raise_errors()
-    validate_terrain(scenario, files.elevation_paths)
-    return scenario, is_shortened
+    validate_terrain(scenario, files.elevation_paths, is_stored)
+    return scenario, own_duration_s
 
 
 def load_directory(directory: Path, duration_s: float | None) -> Scenario:
     name = decode_file_name(directory.resolve().name)
-    scenario, is_shortened = read_files(name, find_files(directory), duration_s)
+    scenario, own_duration_s = read_files(name, find_files(directory), duration_s)
+    if (origin := scenario.settings.grid_origin) and not scenario.is_near_nodes(origin):
+        logger.warning(
+            "warning: %s: grid_origin=%s is ignored, because it is over %d km from every node",
+            *(directory, list(origin), MAX_GRID_ORIGIN_DISTANCE_M // 1000),
+        )
+        scenario = replace(scenario, settings=replace(scenario.settings, grid_origin=None))
     settings = scenario.settings
     if settings.terrain and any(node.site_height_m for node in scenario.nodes):
         logger.warning(
@@ -124,8 +130,9 @@ def load_directory(directory: Path, duration_s: float | None) -> Scenario:
         )
     truncated = truncate_scenario(scenario, settings.duration_s)
     log_notices(truncated)
-    if is_shortened:  # The caller asked to omit the rest.
+    if settings.duration_s < own_duration_s:  # The caller asked to omit the rest.
         return truncated
+    warn_of_idle_time(scenario, own_duration_s)
     message_count = len(scenario.messages) - len(truncated.messages)
     event_count = len(scenario.events) - len(truncated.events)
     if message_count or event_count:

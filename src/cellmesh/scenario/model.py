@@ -10,12 +10,14 @@ from enum import StrEnum
 from functools import cached_property
 from typing import NamedTuple
 
+from cellmesh.scenario.geometry import compute_distance_m
 from cellmesh.scenario.sub_bands import find_sub_band
 
 FINAL_QUIET_S = 300
 BOOT_WINDOW_S = 60
 SHUTDOWN_TIMEOUT_S = 30
 COVERAGE_SEED_COUNT = 5  # The consecutive seeds whose shadowing a coverage figure combines.
+MAX_GRID_ORIGIN_DISTANCE_M = 100_000  # From the nearest node. Distances then err by about 1%.
 BROADCAST_CHANNEL = "#all"
 DERIVED = math.nan  # The default of a setting that follows from other settings.
 
@@ -129,12 +131,21 @@ class WorkloadConfig:
     position_tolerance_m: float = 20
 
 
+class BelowSeaLevel(StrEnum):
+    """What a negative elevation means."""
+
+    LAND = "land"
+    WATER = "water"  # A sea floor. Radio paths pass over the surface at 0 m.
+
+
 @dataclass(frozen=True, slots=True)
 class ElevationFile:
     """It holds the whole file, so that every copy of a scenario has its terrain."""
 
     name: str  # Without a directory.
     content: bytes = field(repr=False)
+    elevation_unit: str = ""  # For a file that declares none.
+    below_sea_level: BelowSeaLevel | None = None  # Without it, no path may cross such a cell.
 
 
 @dataclass(frozen=True, slots=True)
@@ -148,6 +159,7 @@ class Settings:
     channel: ChannelConfig = ChannelConfig()
     workload: WorkloadConfig = WorkloadConfig()
     terrain: ElevationFile | None = None  # None for flat ground.
+    grid_origin: tuple[float, float] | None = None  # See `Scenario.grid_origin`.
 
     @property
     def end_s(self) -> float:
@@ -195,6 +207,12 @@ def compute_centre(nodes: Sequence[Node]) -> tuple[float, float]:
     )
     latitude = math.fsum(node.latitude for node in nodes) / len(nodes)
     return round(latitude, 4), round(math.degrees(longitude), 4)
+
+
+def compute_grid_origin(points: Sequence[Sequence[float]]) -> tuple[float, float]:
+    """Return the median of each axis of the (latitude, longitude) `points`, to 0.1 degrees."""
+    latitude, longitude = (sorted(axis)[len(points) // 2] for axis in zip(*points, strict=True))
+    return round(latitude, 1), round(longitude, 1)
 
 
 class MessageFlag(StrEnum):
@@ -253,6 +271,13 @@ class Scenario:
         return compute_centre(self.nodes)
 
     @cached_property
+    def grid_origin(self) -> tuple[float, float]:
+        """The origin of the channel's plane, on which every shadowing draw depends."""
+        return self.settings.grid_origin or compute_grid_origin(
+            [node.track[0][1:] if node.track else node.coordinates for node in self.nodes]
+        )
+
+    @cached_property
     def initially_stopped_nodes(self) -> frozenset[int]:
         """The nodes whose first event is `start`. All others boot in the first 60 s."""
         first_actions: dict[int, Action] = {}
@@ -260,6 +285,23 @@ class Scenario:
             for index in () if event.action in ROSTER_ACTIONS else event.nodes:
                 first_actions.setdefault(index, event.action)
         return frozenset(index for index, action in first_actions.items() if action is Action.START)
+
+    def replace_nodes(self, nodes: Sequence[Node]) -> "Scenario":
+        """Keep `grid_origin`, so that the links between the remaining nodes do not change."""
+        changed = replace(self, nodes=tuple(nodes))
+        is_kept = changed.grid_origin == self.grid_origin
+        return changed if is_kept else changed.pin_grid_origin(self.grid_origin)
+
+    def pin_grid_origin(self, origin: tuple[float, float] | None = None) -> "Scenario":
+        """Store `origin`, by default the present one, so that it no longer follows the nodes."""
+        return replace(
+            self, settings=replace(self.settings, grid_origin=origin or self.grid_origin)
+        )
+
+    def is_near_nodes(self, origin: tuple[float, float]) -> bool:
+        """Return whether a plane with this origin gives the nodes' distances accurately."""
+        distances_m = (compute_distance_m(origin, node.coordinates) for node in self.nodes)
+        return min(distances_m) <= MAX_GRID_ORIGIN_DISTANCE_M
 
     def replace_seed(self, seed: int) -> "Scenario":
         return replace(self, settings=replace(self.settings, seed=seed))

@@ -12,7 +12,7 @@ from cellmesh.scenario.coordinates import NO_FIX_CAUSE, describe_outlier, parse_
 from cellmesh.scenario.error_log import FileErrors
 from cellmesh.scenario.formats.selection import read_node_table
 from cellmesh.scenario.geometry import NO_FIX, compute_distance_m
-from cellmesh.scenario.header import Schema
+from cellmesh.scenario.header import Schema, split_heading
 from cellmesh.scenario.kinds import KIND_COLUMN_SYNONYMS, KINDS
 from cellmesh.scenario.model import (
     BROADCAST_CHANNEL,
@@ -31,7 +31,7 @@ from cellmesh.scenario.source import (
     quote_value,
     warn_of_skipped,
 )
-from cellmesh.scenario.table import ErrorCell, Row
+from cellmesh.scenario.table import COORDINATE_PAIR_PATTERN, ErrorCell, Row
 
 NODE_SCHEMA = Schema(
     columns=(
@@ -60,6 +60,7 @@ NODE_SCHEMA = Schema(
     },
 )
 ANTENNA_HEIGHT_RANGE_M = (0.1, 999)
+MAX_UNQUALIFIED_HEIGHT_M = 45  # Few masts are higher, and few summits lower.
 SITE_HEIGHT_RANGE_M = (0, 3000)
 ANTENNA_GAIN_RANGE_DBI = (-30, 30)
 TX_POWER_RANGE_DBM = (limits.MIN_TX_POWER_DBM, limits.MAX_TX_POWER_DBM)
@@ -121,6 +122,21 @@ def parse_tx_power_dbm(row: Row, kind: NodeKind) -> int:
     return int(power_dbm)
 
 
+def parse_antenna_height_m(row: Row, kind: NodeKind) -> float:
+    """A list of summits heads its elevations with "Height" too."""
+    default_m = DEFAULT_ANTENNA_HEIGHTS_M[kind]
+    column = row.header.columns.get("antenna_height_m")
+    heading = row.header.cells[column.cell_index] if column else ""
+    if split_heading(heading)[0] == "height":
+        height_m = row.parse_length_m("antenna_height_m", *limits.ELEVATION_RANGE_M, default_m)
+        if height_m > MAX_UNQUALIFIED_HEIGHT_M:
+            raise row.create_error(
+                f"the column {quote_value(heading)} has {height_m:g} m, which may be the ground's "
+                "elevation; rename it to 'Antenna height' or to 'Elevation', with its unit"
+            )
+    return row.parse_length_m("antenna_height_m", *ANTENNA_HEIGHT_RANGE_M, default_m)
+
+
 def parse_node(row: Row, default_kind: NodeKind | None) -> Node:
     """An invalid cell is recorded in the table's errors, and gets a substitute value."""
     try_call = row.table.errors.try_call
@@ -128,14 +144,11 @@ def parse_node(row: Row, default_kind: NodeKind | None) -> Node:
     if row.get_text("kind") or kind is None:
         kind = try_call(NodeKind.HANDHELD, lambda: row.parse_choice("kind", KINDS))
     on_roster = try_call(True, row.parse_boolean, "on_roster", default=True)
-    height_m = DEFAULT_ANTENNA_HEIGHTS_M[kind]
     return Node(
         try_call("", parse_name, row, on_roster),
         kind,
         *(parse_coordinates(row) or NO_FIX),
-        antenna_height_m=try_call(
-            0, row.parse_length_m, "antenna_height_m", *ANTENNA_HEIGHT_RANGE_M, default=height_m
-        ),
+        antenna_height_m=try_call(0, parse_antenna_height_m, row, kind),
         tx_power_dbm=try_call(0, parse_tx_power_dbm, row, kind),
         channels=try_call((), parse_channels, row, kind),
         on_roster=on_roster,
@@ -183,6 +196,13 @@ def read_node_entries(
         entries.append(NodeEntry(row.location, node))
         if not row.get_text("kind") and not default_kind:
             without_kind.append(row.location)
+    for row in table.title_rows:
+        if COORDINATE_PAIR_PATTERN.search(text := " ".join(row.cells)) and "(" not in text:
+            table.errors.add_error(
+                row.location,
+                f"{quote_value(text.strip())} may be a node or a title; put a node's values in "
+                "their own columns below a header, or a title's position in parentheses",
+            )
     distance_errors = remove_distant_nodes(entries)
     if not table.schema.is_export:  # A radio also knows distant nodes, through the internet.
         for error in distance_errors:

@@ -42,6 +42,36 @@ def warn_of_unlisted_repeaters(scenario: Scenario) -> None:
         )
 
 
+def list_activity_ends_s(scenario: Scenario) -> dict[str, float]:
+    """Return when movement and messages end, for those that end before `duration_s`."""
+    times_s = {
+        "movement": [node.track[-1].time_s for node in scenario.nodes if len(node.track) > 1],
+        "message": [message.time_s for message in scenario.messages[-1:]],
+    }
+    return {
+        activity: max(ends_s)
+        for activity, ends_s in times_s.items()
+        if ends_s and max(ends_s) < scenario.settings.duration_s
+    }
+
+
+def describe_idle_time(scenario: Scenario) -> str:
+    ends_s = list_activity_ends_s(scenario)
+    return " and ".join(f"no {name} follows {end_s:g} s" for name, end_s in ends_s.items())
+
+
+def warn_of_idle_time(scenario: Scenario, own_duration_s: float) -> None:
+    """Warn if most of the time that was added to `own_duration_s` lacks movement or messages."""
+    added_s = scenario.settings.duration_s - own_duration_s
+    ends_s = list_activity_ends_s(scenario).values()
+    if added_s > 0 and any(end_s < own_duration_s + added_s / 2 for end_s in ends_s):
+        logger.warning(
+            "warning: the duration is extended to %g s, but %s; idle time lowers the staleness "
+            "percentiles, so extend the tracks and messages too",
+            *(scenario.settings.duration_s, describe_idle_time(scenario)),
+        )
+
+
 def log_notices(scenario: Scenario) -> None:
     log_duty_cycle_source(scenario.settings.radio)
     warn_of_unlisted_repeaters(scenario)

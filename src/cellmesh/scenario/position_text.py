@@ -14,8 +14,9 @@ EXAMPLES = "'39.4, -121.1', '10S 663600 4362900' (UTM) or '10S FJ 63600 62900' (
 BAND_LETTERS = "CDEFGHJKLMNPQRSTUVWX"  # Each covers 8 degrees from 80 S; X covers 12.
 BAND_TOLERANCE_DEGREES = 0.5  # A map near a boundary keeps one letter.
 # "S" is a band from 32 to 40 N, and also stands for the southern hemisphere. The northings of that
-# band are at 50 to 58 S in the other reading, which in these zones is Patagonia and the Falklands.
-AMBIGUOUS_ZONES = (19, 20, 21)
+# band are at 50 to 58 S in the other reading, which between these longitudes is Patagonia
+# and the Falklands.
+AMBIGUOUS_LONGITUDES = (-75.8, -54)
 MIN_MGRS_DIGIT_COUNT = 6  # A square of 100 m.
 
 ZONE_PATTERN = re.compile(r"(?:ZONE )?(\d\d?)(?:\.0)? ?(NORTH|SOUTH|[C-HJ-NP-X])?")
@@ -54,7 +55,8 @@ def convert_utm(zone_text: str, easting_m: float, northing_m: float) -> Coordina
     south_edge = 8 * BAND_LETTERS.index(letter) - 80
     north_edge = south_edge + (12 if letter == "X" else 8)
     if south_edge - BAND_TOLERANCE_DEGREES <= coordinates[0] <= north_edge + BAND_TOLERANCE_DEGREES:
-        if letter == "S" and zone in AMBIGUOUS_ZONES:
+        west, east = AMBIGUOUS_LONGITUDES
+        if letter == "S" and west <= convert_northing(is_northern=False)[1] <= east:
             raise ValueError(
                 "is ambiguous: S is a band of the northern hemisphere, or means south; "
                 f"write the zone as '{zone} north' or '{zone} south'"

@@ -77,7 +77,8 @@ def skip_spikes(recording: Sequence[WaypointEntry]) -> list[WaypointEntry]:
     warn_of_skipped(
         (recording[index].location for index in spike_indexes),
         "point",
-        f"that the track could reach only at over {MAX_SPEED_TEXT} (a GPS error)",
+        f"that the track could reach only at over {MAX_SPEED_TEXT}, or by a sudden reversal "
+        "(a GPS error)",
     )
     warn_of_points(
         (recording[index] for index in other_indexes),
@@ -91,7 +92,8 @@ def warn_of_spikes(track: Sequence[WaypointEntry]) -> None:
     """A track with `time_s` may jump on purpose, so its points stay."""
     warn_of_points(
         (track[index] for index in find_jumps([entry.waypoint for entry in track]).spike_indexes),
-        f"the track reaches this point only at over {MAX_SPEED_TEXT}; check its position",
+        f"the track reaches this point only at over {MAX_SPEED_TEXT}, or by a sudden reversal; "
+        "check its position",
     )
 
 

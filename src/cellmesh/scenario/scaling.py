@@ -164,5 +164,5 @@ def copy_nodes(rng: random.Random, scenario: Scenario, counts: Sequence[int]) ->
         for pair in itertools.product(new_indexes[first], new_indexes[second])
     )
     copies = confine_nodes(nodes, scenario)
-    scenario = replace(scenario, nodes=copies, events=events, links=tuple(links))
+    scenario = replace(scenario.replace_nodes(copies), events=events, links=tuple(links))
     return replace_messages(scenario, messages)

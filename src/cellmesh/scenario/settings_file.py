@@ -10,7 +10,7 @@ from typing import Any
 from cellmesh.errors import InputError
 from cellmesh.scenario.elevation_file import ELEVATION_KEY, read_terrain_table
 from cellmesh.scenario.error_log import ErrorLog
-from cellmesh.scenario.limits import MAX_DURATION_S, MAX_SEED
+from cellmesh.scenario.limits import MAX_ABSOLUTE_LATITUDE, MAX_DURATION_S, MAX_SEED
 from cellmesh.scenario.model import REFERENCE_SENSITIVITY_DBM, Settings
 from cellmesh.scenario.presets import get_preset_values
 from cellmesh.scenario.source import Location, format_suggestion, quote_value, read_text
@@ -62,7 +62,7 @@ class SettingsDocument:
             if key not in field_types:
                 candidates = [
                     *VALUE_RANGES,
-                    *(ELEVATION_KEY, "radio.preset"),
+                    *(ELEVATION_KEY, "radio.preset", "grid_origin"),
                     *(prefix + name for name in field_types),
                 ]
                 self.errors.add_error(
@@ -94,6 +94,43 @@ def find_value_error(key: str, value: Any, is_integer: bool) -> str | None:
     return None
 
 
+def parse_grid_origin(value: Any, document: SettingsDocument) -> tuple[float, float] | None:
+    match value:
+        case None:
+            return None
+        case [int() | float() as latitude, int() | float() as longitude] if (
+            abs(latitude) <= MAX_ABSOLUTE_LATITUDE and abs(longitude) <= 180
+        ):
+            return latitude, longitude
+    document.errors.add_error(
+        document.locate_key("grid_origin"),
+        f"grid_origin={quote_value(value)} is not [latitude, longitude] in degrees",
+    )
+    return None
+
+
+def expand_preset(radio_table: dict[str, Any], location: Location) -> dict[str, Any]:
+    """Keys may override some of the preset's values, with a warning, but not all of them."""
+    name = radio_table.pop("preset")
+    try:
+        values = get_preset_values(name)
+    except InputError as error:
+        raise location.create_error(str(error)) from error
+    conflicts = ", ".join(
+        f"{key}={quote_value(radio_table[key])} instead of {value}"
+        for key, value in values.items()
+        if radio_table.get(key, value) != value
+    )
+    if conflicts and values.keys() <= radio_table.keys():
+        raise location.create_error(
+            f"preset={name!r} has no effect, because the file sets {conflicts}; "
+            f"remove either the preset or the keys {', '.join(values)}"
+        )
+    if conflicts:
+        logger.warning("warning: %s: preset=%r is overridden by %s", location, name, conflicts)
+    return values | radio_table
+
+
 def read_settings(path: Path) -> Settings:
     document = SettingsDocument(path, read_text(path), ErrorLog())
     try:
@@ -101,14 +138,13 @@ def read_settings(path: Path) -> Settings:
     except (ValueError, RecursionError) as error:
         raise InputError(f"{path}: invalid TOML: {error}") from error
     if isinstance(radio_table := table.get("radio"), dict) and "preset" in radio_table:
-        try:
-            table["radio"] = get_preset_values(radio_table.pop("preset")) | radio_table
-        except InputError as error:
-            raise document.locate_key("preset").create_error(str(error)) from error
+        table["radio"] = expand_preset(radio_table, document.locate_key("preset"))
     terrain_table = table.pop("terrain", {})
+    grid_origin = parse_grid_origin(table.pop("grid_origin", None), document)
     settings: Settings = document.apply_table(Settings, table, "")
     document.errors.raise_errors()
-    settings = replace(settings, terrain=read_terrain_table(terrain_table, document.locate_key))
+    terrain = read_terrain_table(terrain_table, document.locate_key)
+    settings = replace(settings, terrain=terrain, grid_origin=grid_origin)
     if settings.warmup_s >= settings.duration_s:
         raise document.locate_key(
             "duration_s" if "duration_s" in table else "warmup_s"

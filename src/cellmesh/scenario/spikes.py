@@ -11,6 +11,9 @@ MAX_SPEED_M_PER_S = 100  # Above a helicopter's cruising speed.
 # A logger that records faster than its timestamps resolve repeats a time over a short distance.
 MAX_DISTANCE_AT_EQUAL_TIME_M = 100
 MAX_SPIKE_POINT_COUNT = 5
+# No vehicle averages this speed to one point and back, between far slower parts of its track.
+MAX_REVERSAL_SPEED_M_PER_S = 30
+MIN_REVERSAL_RATIO = 4
 
 
 class Jumps(NamedTuple):
@@ -21,6 +24,29 @@ class Jumps(NamedTuple):
 def is_reachable(first: Waypoint, second: Waypoint) -> bool:
     range_m = MAX_DISTANCE_AT_EQUAL_TIME_M + MAX_SPEED_M_PER_S * (second.time_s - first.time_s)
     return compute_distance_m(first[1:], second[1:]) <= range_m
+
+
+def find_reversals(track: Sequence[Waypoint]) -> list[int]:
+    """Return the single points that a slow track reaches and leaves at a highway's speed."""
+    distances_m = [compute_distance_m(a[1:], b[1:]) for a, b in itertools.pairwise(track)]
+    speeds_m_per_s = [
+        max(0, distance_m - MAX_DISTANCE_AT_EQUAL_TIME_M) / max(1, second.time_s - first.time_s)
+        for distance_m, (first, second) in zip(distances_m, itertools.pairwise(track), strict=True)
+    ]
+    indexes = []
+    for index, speed_m_per_s in enumerate(map(min, itertools.pairwise(speeds_m_per_s)), 1):
+        if speed_m_per_s <= MAX_REVERSAL_SPEED_M_PER_S:
+            continue
+        adjacent_speeds = [
+            speeds_m_per_s[i] for i in (index - 2, index + 1) if 0 <= i < len(distances_m)
+        ]
+        direct_m = compute_distance_m(track[index - 1][1:], track[index + 1][1:])
+        if (
+            MIN_REVERSAL_RATIO * direct_m < min(distances_m[index - 1 : index + 1])
+            and MIN_REVERSAL_RATIO * max(adjacent_speeds, default=speed_m_per_s) < speed_m_per_s
+        ):
+            indexes.append(index)
+    return indexes
 
 
 def find_jumps(track: Sequence[Waypoint]) -> Jumps:
@@ -49,4 +75,6 @@ def find_jumps(track: Sequence[Waypoint]) -> Jumps:
             if len(outer) <= MAX_SPIKE_POINT_COUNT and 2 * len(outer) < len(inner):
                 spikes += outer
                 remaining.remove(jump)
-    return Jumps(sorted(set(spikes)), remaining)
+    reversals = set(find_reversals(track))
+    remaining = [index for index in remaining if reversals.isdisjoint((index - 1, index))]
+    return Jumps(sorted(reversals.union(spikes)), remaining)

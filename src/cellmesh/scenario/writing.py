@@ -20,6 +20,10 @@ from cellmesh.scenario.track_file import TRACK_SCHEMA
 
 Cell = str | float | None
 
+PRESET_COMMENT = (
+    '# preset = "LongFast"  # replaces the keys from spreading_factor to preamble_symbols'
+)
+
 
 def format_cell(value: Cell) -> str:
     return escape_formula(value) if isinstance(value, str) else format_value(value)
@@ -29,16 +33,20 @@ def format_settings(settings: Settings) -> str:
     """Derived defaults are comments, so that they follow a later edit of the modem setting."""
     derived_defaults = settings.radio.derive_defaults()
     lines = []
+    if origin := settings.grid_origin:
+        lines.append(
+            f"grid_origin = {list(origin)}  # keeps the links when nodes are added or removed"
+        )
     for key, value in asdict(settings).items():
         if key == "terrain":
             lines += format_terrain_table(settings.terrain)
         elif isinstance(value, dict):
-            lines += ["", f"[{key}]"]
+            lines += ["", f"[{key}]", *([PRESET_COMMENT] if key == "radio" else [])]
             for name, item in value.items():
                 line = f"{name} = {item!r}"
                 is_derived = derived_defaults.get(name) == item
                 lines.append(f"# {line}  # derived from the keys above" if is_derived else line)
-        else:
+        elif key != "grid_origin":
             lines.append(f"{key} = {value!r}")
     return "\n".join(lines) + "\n"
 

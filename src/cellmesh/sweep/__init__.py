@@ -1,10 +1,10 @@
 """Runs many independent simulations, in local processes or on a Dask cluster, and resumes.
 
 - A worker joins: It gets runs at once. Without any worker, the command waits.
-- A worker is lost: Its runs start again on another. Dask takes 5 minutes to give up a silent one.
+- A worker is lost: Its runs start again on another. A silent one is given up after a minute.
 - A run's process is killed, as for lack of memory: The run starts again. The fourth loss ends the
   command with status 3; lower `--jobs` or `--nthreads`.
-- The scheduler is lost: The command ends with status 3.
+- The scheduler is lost, or silent for a minute: The command ends with status 3.
 - The command ends early, even by `kill -9`: Its runs stop. Repeat it to resume, with any `--jobs`
   or `--scheduler`.
 

@@ -24,12 +24,14 @@ where that is 0, the percentiles are 0 and the table says "not measured".
 
 Keys of summary.json:
 
-- `intended_delivery_ratio`: The share of all pairs of a message sent after the warm-up and an
+- `intended_delivery_ratio`: The share of all pairs of a message, the warm-up's included, and an
   addressed recipient that is delivered by the end, with no exclusion: `completed_delivery_count`
   of `intended_delivery_count`, or 1 without pairs. A refused send counts, and a skipped one does
   not.
-- `intended_delay_s` `{p50,p99,max}`: Send to delivery over those pairs, each with the same weight.
-  Undelivered is infinite.
+- `intended_delay_s` `{p50,p99,max}`: Send to delivery over those pairs, except the ones delivered
+  within the warm-up, each with the same weight. Undelivered is infinite.
+  `intended_on_time_ratio` is the share of them within 60 s.
+- `connected_radio_share`: The share of the radios' running time that `cut_off_s` leaves.
 - `cut_off_s`: By name, longest first: the time from `warmup_s` to `duration_s` that a running,
   unpaused node spent outside the connected group with the most radios. Ties go to the group with
   the most nodes, then to that with the first node.

@@ -41,12 +41,18 @@ class MessageOutcome:
 
     message: Message
     is_timed: bool  # Sent after the warm-up.
+    is_due_after_warmup: Booleans  # Timed, or still undelivered at the end of the warm-up.
     is_ack_eligible: bool
     is_eligible: Booleans
     is_delivered: Booleans
     delivery_delays_s: Floats  # Infinite if undelivered.
     delays_s: Floats  # Infinite if undelivered or gap-noticed.
     catch_up_delays_s: Floats  # NaN where it is not measured.
+
+    @property
+    def intended_delays_s(self) -> Floats:
+        """NaN for a delivery within the warm-up."""
+        return np.where(self.is_due_after_warmup, self.delivery_delays_s, math.nan)
 
     @property
     def ack_delay_s(self) -> float:
@@ -111,6 +117,7 @@ def _measure_message(
     return MessageOutcome(
         message,
         is_timed,
+        delivered_us >= run.history.warmup_us,
         is_ack_eligible,
         is_eligible,
         delivered_us < NEVER_US,
@@ -160,14 +167,18 @@ def summarize_messages(outcomes: Sequence[MessageOutcome]) -> tuple[Figures, Fig
     pair_count = len(catch_up_delays_s)
     catch_up_delays_s = catch_up_delays_s[~np.isnan(catch_up_delays_s)]
     ack_delays_s = [outcome.ack_delay_s for outcome in timed if outcome.is_ack_eligible]
-    delivered_count = sum(int(outcome.is_delivered.sum()) for outcome in timed)
-    intended_delays_s = np.concatenate([[], *(outcome.delivery_delays_s for outcome in timed)])
+    delivered_count = sum(int(outcome.is_delivered.sum()) for outcome in outcomes)
+    intended_delays_s = np.concatenate([[], *(outcome.intended_delays_s for outcome in outcomes)])
+    intended_count = len(intended_delays_s)
+    intended_delays_s = intended_delays_s[~np.isnan(intended_delays_s)]
+    late_share = compute_share((intended_delays_s > ON_TIME_S).sum(), len(intended_delays_s))
     urgent = EligiblePairs([each for each in timed if each.message.is_urgent])
     orders = [each for each in timed if each.message.needs_confirmation]
     confirmations = EligiblePairs(orders, "confirmation_delays_s")
     figures = {
-        "intended_delivery_ratio": delivered_count / pair_count if pair_count else 1.0,
-        "intended_delivery_count": pair_count,
+        "intended_delivery_ratio": delivered_count / intended_count if intended_count else 1.0,
+        "intended_delivery_count": intended_count,
+        "intended_on_time_ratio": round(1 - late_share, 9),
         "completed_delivery_count": delivered_count,
         "intended_delay_s": Samples(intended_delays_s).summarize(DELAY_PERCENTILES),
         "message_delay_s": pairs.delays.summarize(DELAY_PERCENTILES),

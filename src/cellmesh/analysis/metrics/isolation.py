@@ -7,7 +7,7 @@ import numpy as np
 
 from cellmesh.analysis.coverage import RepeaterCoverage, compute_coverage, list_seeds
 from cellmesh.analysis.intervals import SECOND_US, Floats
-from cellmesh.analysis.metrics.percentiles import Figures
+from cellmesh.analysis.metrics.percentiles import Figures, compute_share
 from cellmesh.analysis.truth.components import INACTIVE
 from cellmesh.analysis.truth.run import Run
 from cellmesh.scenario.model import NodeKind, Scenario
@@ -40,6 +40,7 @@ def measure_isolation(run: Run, repeaters: Sequence[RepeaterCoverage]) -> Isolat
             main_label = np.bincount(labels[is_active], weights[is_active], 1).argmax()
             cut_off_us[is_active & (labels != main_label)] += duration_us
         inactive_us[~is_active] += durations_us[index]
+    active_us = (durations_us.sum() - inactive_us)[is_radio].sum()
     cut_off_s = cut_off_us / SECOND_US
     figures = {
         "cut_off_s": {
@@ -47,6 +48,7 @@ def measure_isolation(run: Run, repeaters: Sequence[RepeaterCoverage]) -> Isolat
             for node in (-cut_off_us).argsort(kind="stable")
             if cut_off_us[node]
         },
+        "connected_radio_share": 1 - compute_share(cut_off_us[is_radio].sum(), active_us),
         "removed_nodes": list(history.manifest.removed_nodes),
         "removed_message_count": history.manifest.removed_message_count,
         "critical_repeater": _find_critical_repeater(repeaters),

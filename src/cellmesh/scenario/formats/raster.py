@@ -1,4 +1,4 @@
-"""A program that decodes the elevation file on its standard input, named by its argument.
+"""A program that decodes the `ElevationFile` on its standard input.
 
 It writes a `DecodedRaster`, or the cause of a refusal as a string, in MessagePack. As a separate
 process it keeps GDAL out of the processes that fork nodes.
@@ -18,13 +18,17 @@ from rasterio.errors import NotGeoreferencedWarning, RasterioError
 
 from cellmesh.errors import InputError
 from cellmesh.scenario.elevation_grid import DecodedRaster
+from cellmesh.scenario.elevation_units import UNIT_ADVICE, UNITS_M, resolve_unit
 from cellmesh.scenario.geometry import METRES_PER_DEGREE, compute_distance_m
-from cellmesh.scenario.limits import ELEVATION_RANGE_M, MAX_ELEVATION_CELL_COUNT
+from cellmesh.scenario.limits import ELEVATION_RANGE_M, MAX_ELEVATION_CELL_COUNT, MIN_SEA_FLOOR_M
+from cellmesh.scenario.model import BelowSeaLevel, ElevationFile
 
+VOID_MARKERS = (-9999, -32767, -32768)  # Before any unit or scale applies.
 WGS84 = "EPSG:4326"
 MAX_DATUM_SHIFT_DEGREES = 5e-5  # About 5 m. Below it, resampling would do more harm than good.
-FOOT_UNITS = {"ft", "foot", "feet", "us-ft", "ftus", "foot_us", "us survey foot"}
-METRES_PER_FOOT = 0.3048
+# No coast has a cliff of this height that follows a row or a column for so many cells.
+MIN_TILE_EDGE_HEIGHT_M = 50
+MIN_TILE_EDGE_CELL_COUNT = 64
 
 
 def validate_cell_count(width: int, height: int) -> None:
@@ -37,7 +41,7 @@ def validate_cell_count(width: int, height: int) -> None:
         )
 
 
-def read_elevations_m(dataset: rasterio.DatasetReader) -> NDArray[np.float32]:
+def read_elevations_m(dataset: rasterio.DatasetReader, file: ElevationFile) -> NDArray[np.float32]:
     """Return NaN for a void, also where the file does not declare its marker, such as -9999."""
     bands = [each.name for each in dataset.colorinterp if each.name != "alpha"]
     if len(bands) != 1 or dataset.dtypes[0] == "uint8":
@@ -45,27 +49,52 @@ def read_elevations_m(dataset: rasterio.DatasetReader) -> NDArray[np.float32]:
             f"the file is an image (band_count={len(bands)}, type={dataset.dtypes[0]}); "
             "expected one band of elevations, not a map or a hillshade"
         )
-    unit = (dataset.units[0] or "").lower()
+    unit = resolve_unit((dataset.units[0] or "").strip(), file.elevation_unit)
     if not unit and dataset.crs.is_projected and dataset.crs.linear_units_factor[1] != 1:
         raise InputError(
             f"the coordinates have linear_units={dataset.crs.linear_units!r}, and the elevations "
-            "name no unit; set it with `rio edit-info FILE --bidx 1 --units ft`, or `--units m`"
+            f"name no unit; {UNIT_ADVICE}"
         )
     values: NDArray[np.float32] = dataset.read(1, out_dtype="float32", masked=True).filled(np.nan)
-    unit_m = METRES_PER_FOOT if unit in FOOT_UNITS else 1
+    is_void, is_zero = np.isin(values, VOID_MARKERS), values == 0
+    is_depth = ",down" in dataset.crs.to_wkt(version="WKT2_2019")  # The direction of an axis.
+    unit_m = UNITS_M[unit or "m"] * (-1 if is_depth else 1)
     values *= dataset.scales[0] * unit_m
     values += dataset.offsets[0] * unit_m
-    values[(values < ELEVATION_RANGE_M[0]) | (values > ELEVATION_RANGE_M[1])] = np.nan
+    if dataset.nodata is None and has_missing_tile(values, is_zero):
+        is_void |= is_zero
+    is_land = file.below_sea_level is BelowSeaLevel.LAND
+    is_void |= values < (ELEVATION_RANGE_M[0] if is_land else MIN_SEA_FLOOR_M)
+    values[is_void | (values > ELEVATION_RANGE_M[1])] = np.nan
+    if file.below_sea_level is BelowSeaLevel.WATER:
+        np.maximum(values, 0, out=values)
     return values
 
 
-def convert_dataset(dataset: rasterio.DatasetReader) -> DecodedRaster:
+def has_missing_tile(elevations_m: NDArray[np.float32], is_zero: NDArray[np.bool_]) -> bool:
+    """Return whether zeros end at a straight edge of uneven ground, as a merge fills a gap."""
+    if not is_zero.any():
+        return False
+    for values_m, zeros in ((elevations_m, is_zero), (elevations_m.T, is_zero.T)):
+        for ground_m, beside in ((values_m[1:], zeros[:-1]), (values_m[:-1], zeros[1:])):
+            is_edge = beside & (ground_m >= MIN_TILE_EDGE_HEIGHT_M)
+            for row in np.flatnonzero(is_edge.sum(axis=1) >= MIN_TILE_EDGE_CELL_COUNT):
+                bounds = np.flatnonzero(np.diff(is_edge[row], prepend=False, append=False))
+                if any(
+                    end - start >= MIN_TILE_EDGE_CELL_COUNT and np.ptp(ground_m[row, start:end])
+                    for start, end in bounds.reshape(-1, 2)
+                ):
+                    return True
+    return False
+
+
+def convert_dataset(dataset: rasterio.DatasetReader, file: ElevationFile) -> DecodedRaster:
     """Resample to latitude and longitude, unless the cells already follow them."""
     crs, transform = dataset.crs, dataset.transform
     if not crs or not (crs.is_geographic or crs.is_projected) or transform.is_identity:
         raise InputError("the file names no coordinate system; export it as a GeoTIFF with one")
     validate_cell_count(dataset.width, dataset.height)
-    values = read_elevations_m(dataset)
+    values = read_elevations_m(dataset, file)
     row, column = dataset.height // 2, dataset.width // 2
     xs, ys = dataset.xy([row, row + 1], [column, column])
     longitudes, latitudes = warp.transform(crs, WGS84, xs, ys)
@@ -73,7 +102,9 @@ def convert_dataset(dataset: rasterio.DatasetReader) -> DecodedRaster:
     if shift > MAX_DATUM_SHIFT_DEGREES or transform.b or transform.d or transform.a < 0:
         step = compute_distance_m(*zip(latitudes, longitudes, strict=True)) / METRES_PER_DEGREE
         east_step = step / math.cos(math.radians(latitudes[0]))
-        west, south, east, north = warp.transform_bounds(crs, WGS84, *dataset.bounds)
+        left, bottom, right, top = dataset.bounds  # Reversed if the columns run from the east.
+        bounds = min(left, right), min(bottom, top), max(left, right), max(bottom, top)
+        west, south, east, north = warp.transform_bounds(crs, WGS84, *bounds)
         width = math.ceil((east - west) % 360 / east_step)
         height = math.ceil(abs(north - south) / step)
         validate_cell_count(width, height)
@@ -92,16 +123,16 @@ def convert_dataset(dataset: rasterio.DatasetReader) -> DecodedRaster:
     )
 
 
-def decode_file(name: str, content: bytes) -> DecodedRaster:
+def decode_file(file: ElevationFile) -> DecodedRaster:
     # The driver is explicit, because some of GDAL's formats refer to other files or to URLs.
-    is_srtm = name.lower().endswith(".hgt")
+    is_srtm = file.name.lower().endswith(".hgt")
     try:
         with (
             warnings.catch_warnings(action="ignore", category=NotGeoreferencedWarning),
-            rasterio.MemoryFile(content, filename=name) as file,
-            file.open(driver="SRTMHGT" if is_srtm else "GTiff") as dataset,
+            rasterio.MemoryFile(file.content, filename=file.name) as memory_file,
+            memory_file.open(driver="SRTMHGT" if is_srtm else "GTiff") as dataset,
         ):
-            return convert_dataset(dataset)
+            return convert_dataset(dataset, file)
     except (RasterioError, CPLE_BaseError) as error:
         expected = "SRTM tile with its original name, such as N36W085.hgt" if is_srtm else "GeoTIFF"
         raise InputError(f"the file is not a complete and valid {expected}") from error
@@ -110,7 +141,7 @@ def decode_file(name: str, content: bytes) -> DecodedRaster:
 def main() -> None:
     result: DecodedRaster | str
     try:
-        result = decode_file(sys.argv[1], sys.stdin.buffer.read())
+        result = decode_file(msgspec.msgpack.decode(sys.stdin.buffer.read(), type=ElevationFile))
     except InputError as error:
         result = str(error)
     sys.stdout.buffer.write(msgspec.msgpack.encode(result))

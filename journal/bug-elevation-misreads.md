@@ -1,0 +1,23 @@
+# Feet, sea floors and missing tiles were read as ground in metres
+
+**Found by:** testers (models).
+
+**Symptom:** "US survey feet" made a ridge 3.28 times too high. A sea floor at -200 m added 41 dB to a
+link over water. `rio merge` turned a missing tile into ground at 0 m. A file whose columns run from the
+east was refused as too large, and the advised `rio edit-info` failed on a Cloud Optimized GeoTIFF.
+
+**Cause:** Every unknown unit was metres, and every value down to -500 m was ground.
+
+**Fix:** A unit is recognised by its words, or refused. `elevation_unit` states it without an edit of the
+file. A depth axis is negated, and a sidecar file with a unit, scale or voids is refused. Cells below -2
+m between the nodes need `below_sea_level`. The merge command has `--nodata`, and zeros that end at a
+straight, uneven cliff of 64 cells are voids. Reversed bounds are sorted.
+
+**Rejected:** Raising every negative cell to 0 m flattens Death Valley. Taking the water level from the
+lowest node makes the ground depend on which nodes exist.
+
+**Cost:** Scenarios below sea level need one more key. `rio merge` drops the unit, scale and offset of
+its tiles, which no reader can notice afterwards; the manual says so. A missing tile beside ground under
+50 m is not detected in a file without a nodata value.
+
+**Tests:** tests/scenario/test_elevation_declarations.py.

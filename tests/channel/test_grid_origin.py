@@ -1,0 +1,68 @@
+"""A node that is added or removed leaves the links between the others as they are."""
+
+from dataclasses import replace
+
+import pytest
+from click.testing import CliRunner
+
+from cellmesh.channel.propagation import Propagation
+from cellmesh.cli.compare import _list_plans
+from cellmesh.cli.main import main
+from cellmesh.errors import InputError
+from cellmesh.planning.sites import add_sites
+from cellmesh.scenario.editing import remove_nodes
+from cellmesh.scenario.loading import load_scenario, load_written_scenario
+from cellmesh.scenario.scaling import scale_radios
+from cellmesh.scenario.writing import write_scenario
+
+# The median longitude rounds to 8.1, and without `c` to 8.0.
+NODES_CSV = (
+    "name,kind,lat,lon\nwest,repeater,46,7.95\neast,repeater,46,8.12\n"
+    "b,handheld,46,8.04\nc,handheld,46,8.06\n"
+)
+REDUCED_NODES_CSV = NODES_CSV.removesuffix("c,handheld,46,8.06\n")
+
+
+@pytest.fixture
+def nodes_path(tmp_path):
+    (tmp_path / "radios.csv").write_text(NODES_CSV)
+    return tmp_path / "radios.csv"
+
+
+def compute_backbone_power_mw(scenario):
+    west, east = (scenario.node_index_by_name[name] for name in ("west", "east"))
+    return Propagation(scenario).compute_mean_power_mw(0)[west, east]
+
+
+def test_derived_scenarios_and_their_copies_keep_the_links(nodes_path, tmp_path):
+    scenario = load_scenario(nodes_path)
+    sites = [replace(scenario.nodes[0], name=f"site-{index}") for index in range(3)]
+    derived = [remove_nodes(scenario, ["c"]), add_sites(scenario, sites)]
+    derived += [scale_radios(scenario.replace_seed(seed), 0.5).replace_seed(1) for seed in range(4)]
+    for index, each in enumerate(derived):
+        write_scenario(each, tmp_path / str(index))
+        for copy in (each, load_written_scenario(tmp_path / str(index))):
+            assert compute_backbone_power_mw(copy) == compute_backbone_power_mw(scenario)
+
+
+def test_edit_of_an_imported_node_list_keeps_the_links(nodes_path, tmp_path):
+    CliRunner().invoke(main, ["import", str(nodes_path), "--output", str(tmp_path / "valley")])
+    (tmp_path / "valley/nodes.csv").write_text(REDUCED_NODES_CSV)
+    edited, original = load_scenario(tmp_path / "valley"), load_scenario(nodes_path)
+    assert compute_backbone_power_mw(edited) == compute_backbone_power_mw(original)
+
+
+def test_alternative_has_the_links_of_the_first_plan(nodes_path, tmp_path):
+    (tmp_path / "other.csv").write_text(REDUCED_NODES_CSV)
+    plans = _list_plans(load_scenario(nodes_path), (), (str(tmp_path / "other.csv"),), None)
+    assert len({compute_backbone_power_mw(plan.scenario) for plan in plans}) == 1
+
+
+def test_origin_of_another_region_is_ignored_with_a_warning(tmp_path, caplog):
+    (tmp_path / "nodes.csv").write_text(NODES_CSV)
+    (tmp_path / "scenario.toml").write_text("grid_origin = [39.4, -121]")
+    assert load_scenario(tmp_path).grid_origin == (46, 8.1)
+    assert "grid_origin=[39.4, -121] is ignored" in caplog.text
+    (tmp_path / "scenario.toml").write_text("grid_origin = [-121, 39.4]")
+    with pytest.raises(InputError, match=r"toml:1: grid_origin=.* is not \[latitude, longitude\]"):
+        load_scenario(tmp_path)
