@@ -92,6 +92,23 @@ def test_emergency_is_reported_if_the_node_fails_before_it_is_forwarded(stub_nod
         assert "EMERGENCY of ana" in client.read_text()
 
 
+def test_late_position_of_a_gone_radio_is_no_position_packet(stub_node):
+    gone_view = remove_cells(stub_node.views[1], "gone", 1200)
+    late_cells = LateCells(position=stub_node.views[1].position)
+    stub_node.set_view(gone_view)
+    with (
+        run_gateway("meshtastic", stub_node.data_directory, "base") as gateway,
+        open_client(gateway) as client,
+    ):
+        client.read_handshake()
+        stub_node.deliver_message(2, "#all", "before")
+        assert client.read_text() == "before"
+        stub_node.publish_change("nodes", replace(gone_view, late_cells=late_cells))
+        stub_node.deliver_message(2, "#all", "after")
+        messages = client.read_until(lambda each: each.packet.decoded.payload == b"after")
+    assert PortNum.POSITION_APP not in [each.packet.decoded.portnum for each in messages]
+
+
 def test_expiry_of_a_confirmed_channel_message_is_a_notice(stub_node):
     confirmation = Confirmation(1, 2, ("ben",))
     stub_node.sent_messages.append(

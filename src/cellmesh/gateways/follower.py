@@ -212,10 +212,7 @@ class NodeFollower(ABC):
     def _track_view(
         self, node: NodeClient, view: NodeView, readable_views: dict[int, NodeView]
     ) -> None:
-        if view.late_cells:
-            late_view = view.apply_late_cells()
-            earlier_view = readable_views.get(view.address, late_view)
-            readable_views[view.address] = _copy_cells(late_view, earlier_view)
+        """`late_cells` were never readable, so they are no part of a final view."""
         if view.state == "alive":
             readable_views[view.address] = view
         elif view.state == "gone" and (final_view := readable_views.pop(view.address, None)):
