@@ -8,5 +8,20 @@
 - **Options:** A fifth field in each cell changes every stored fingerprint, and so every version that clients hold. A stamp from the wall clock lets one wrong clock move the mesh clock.
   The plain wall time breaks a case that the stamps had right: a restored write from a clock that was an hour ahead would outrank its own successor. Hence the raise.
 - **Cost:** about 9 bytes in each send of a text cell, only while its owner's wall clock and the mesh clock differ. Positions and telemetry keep the old rule: rows have no room.
-- **Still open:** Readers order by stamps, so the earlier status stays until its owner is heard again. A call is [safe without that](calls.md).
 - **Tests:** tests/protocol/test_write_times.py, and the two former expected failures in test_lost_disk_rules.py.
+
+## Still open
+
+A call for help is [safe](calls.md) in all of these. The first four have expected failures in test_write_times.py, and in the first three the owner says `last_known`.
+
+| Case | Cause | What would fix it |
+|---|---|---|
+| A wiped reader shows the earlier value that a wiped owner has adopted | The owner's rows vouch for it | A mark on the adopted version. Every restarted reader would then withhold a wiped radio's texts until they are set again, so we did not build it |
+| Two lost disks wrote within 15 s of each other (seed 9105127: 6.6 s, between two restores) | A later boot dates a provisional write 10 s early, to keep it below its successors. The second restore lost the bound that would have raised it | An exact write time on every version: 9 bytes in each send |
+| A backup of a write without a wall clock, more than three such boots old | Its receipt has left the ring of three | Receipts that name the disk, and an unbounded ring |
+| A wiped owner's new place takes the cell of one that it has not got back | Readers drop the older version before the owner hears it | A log of displaced places, as for calls |
+| Readers keep an earlier status with a higher stamp until its owner is heard again | Only the owner compares write times | |
+
+Where the two disks' wall clocks were both set, and one was wrong, the later wall time wins even if the stamps were right.
+In 2,000 random histories with dense disk losses and steps of an hour, the earlier write won in 23 before and in 20 after; 3 of those 20 are new.
+The owner shows it as current in 6, and as `last_known` in the others.

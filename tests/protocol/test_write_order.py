@@ -16,7 +16,7 @@ def restart_nodes(mesh, nodes, *disk_actions):
 
 
 def read_values(mesh, kind, nodes=("ana", *READERS)):
-    """The owner's is last known if it has adopted the value."""
+    """The owner's is last known if the value is a guess."""
     adopted = mesh.get_owner("ana", "ana").last_known.get(kind)
     copies = [
         adopted.copy if adopted and node == "ana" else mesh.read_cell(node, "ana", kind)

@@ -3,8 +3,23 @@
 import pytest
 
 from cellmesh.protocol.core.records import STATUS
+from cellmesh.protocol.values import PLACE_KINDS
 
 HOUR_S = 3600
+
+
+class EarlierWriteShownError(Exception):
+    """A reader shows a write that a later one has replaced."""
+
+
+class PlaceLostError(Exception):
+    """No node holds an acknowledged place."""
+
+
+def mark_open_bug(error_type):
+    return pytest.mark.xfail(
+        strict=True, raises=error_type, reason="journal/bug-earlier-write-wins-after-lost-disk.md"
+    )
 
 
 def exchange_statuses(owner, reader):
@@ -77,3 +92,72 @@ def test_owner_does_not_show_a_status_that_it_knows_to_be_overwritten(ana):
     receipts = ana.list_receipts()
     ana.restart(snapshot).merge_records(*receipts)
     assert STATUS in ana.view_owner(ana).last_known
+
+
+def test_owner_does_not_show_an_undated_status_that_has_displaced_another(ana, ben):
+    ben.merge_records(ana.write_status("all clear"))
+    ana.wall_clock_error_s = None
+    ana.wipe().write_status("need help")
+    assert exchange_statuses(ana.restart(), ben) == {"need help"}
+    assert STATUS in ana.restart().view_owner(ana).last_known
+    ana.write_status("need help")
+    assert STATUS in ana.view_owner(ana).cells
+
+
+def check_later_status(owner, reader):
+    """Whichever status wins, the owner must not show the earlier one."""
+    own_cell = owner.view_owner(owner).cells.get(STATUS)
+    assert own_cell is None or own_cell.copy.value == "later"
+    cell = reader.view_owner(owner).cells.get(STATUS)
+    if cell is not None and cell.copy.value != "later":
+        assert cell.copy.value == "earlier"
+        raise EarlierWriteShownError
+
+
+@mark_open_bug(EarlierWriteShownError)
+def test_wiped_reader_does_not_show_a_status_that_its_owner_has_adopted(ana, ben, cho):
+    cho.merge_records(ana.write_status("earlier"))
+    ana.write_status("later")
+    ben.receive_all(ana)
+    ana.wipe().receive_all(cho)
+    exchange_statuses(ana, ben.wipe())
+    check_later_status(ana, ben)
+
+
+@mark_open_bug(EarlierWriteShownError)
+def test_later_status_of_two_lost_disks_wins_although_it_is_only_seconds_later(ana, ben, cho):
+    ana.timeline.advance(60)
+    cho.merge_records(ana.write_status("earlier"))
+    ana.timeline.advance(2)
+    ana.boot({}, is_clock_set=False)
+    ana.write_status("later")
+    ben.receive_all(ana.restart())
+    ana.wipe().receive_all(ben)
+    ana.receive_all(cho)
+    exchange_statuses(ana, ben)
+    check_later_status(ana, ben)
+
+
+@mark_open_bug(EarlierWriteShownError)
+def test_undated_status_yields_to_its_successor_after_its_receipt_has_left_the_ring(ana, ben):
+    ana.wall_clock_error_s = None
+    ana.wipe().write_status("earlier")
+    snapshot = ana.take_snapshot()
+    for _ in range(5):
+        ana.restart().write_status("later")
+        exchange_statuses(ana, ben)
+        ana.context.flush_deferred_records()  # So that the next boot sends no receipt again.
+    exchange_statuses(ana.restart(snapshot), ben)
+    check_later_status(ana, ben)
+
+
+@mark_open_bug(PlaceLostError)
+def test_place_of_a_wiped_owner_does_not_replace_an_unseen_one(ana, ben):
+    for value in ("first place", "second place"):
+        ana.wipe().state.write_cell(PLACE_KINDS[0], value, ana.now_us)
+        ben.receive_all(ana)
+        ana.receive_all(ben)
+    values = {cell.copy.value for cell in ben.view_owner(ana).cells.values()}
+    assert "second place" in values
+    if "first place" not in values:
+        raise PlaceLostError

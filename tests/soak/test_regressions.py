@@ -391,8 +391,10 @@ def test_telemetry_written_on_a_new_mesh_clock_wins_after_a_restart(start_mesh, 
     restart_node(mesh, "ana")
     mesh.apply_action("heal")
     assert mesh.finish().violations == []
-    for reader in ("ana", "ben"):
-        assert unpack_telemetry(mesh.read_cell(reader, "ana", CellKind.TELEMETRY).value) == (22, 22)
+    view = mesh.get_owner("ana", "ana")
+    own_cells = view.last_known if clock_actions else view.cells  # Without a date it is a guess.
+    for cells in (own_cells, mesh.get_owner("ben", "ana").cells):
+        assert unpack_telemetry(cells[CellKind.TELEMETRY].copy.value) == (22, 22)
 
 
 def test_single_replay_delivers_nothing_to_a_wiped_reader(start_mesh):

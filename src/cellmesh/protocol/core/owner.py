@@ -5,8 +5,9 @@ of its own that it hears, and a value from its disk yields to a higher stamp. If
 value, it outranks each version from before this boot, unless it is known to be overwritten. A text
 cell also outranks a version with an earlier write time: see `write_times.py`.
 
-Invariant: a value that the node has adopted from another node, or knows to be overwritten, is not
-readable here until a client writes that cell. A later write may be at a holder that is away.
+Invariant: a guess is not readable here until a client writes that cell. That is a value which the
+node has adopted, since a later one may be at a holder that is away; one that it has kept over
+another version without a date; and one that it knows to be overwritten.
 """
 
 from collections.abc import Callable
@@ -71,6 +72,7 @@ class OwnCell(msgspec.Struct, array_like=True):
     max_stamp: int = 0  # If a later boot has dated it: it may follow the versions below this stamp.
     write_time_ms: int = 0  # Of a text cell, if a wall clock dates it or a predecessor.
     is_adopted: bool = False  # It is from another node, and no client has written it on this disk.
+    is_contested: bool = False  # Nothing dates it, and it has displaced a version of another disk.
 
 
 def _get_unit_ms(kind: int) -> int:
@@ -109,7 +111,8 @@ class Owner:
         return kind in self._own and self._own[kind].is_pending
 
     def is_readable(self, kind: int) -> bool:
-        return not (self._own[kind].is_adopted or self._is_overwritten(kind))
+        own = self._own[kind]
+        return not (own.is_adopted or own.is_contested or self._is_overwritten(kind))
 
     def list_pending_cells(self) -> list[Cell]:
         """Return what no other node is known to hold, except row cells and earlier boots' ends."""
@@ -174,6 +177,7 @@ class Owner:
         self.has_lost_disk = True
         if own and (kind in self._boot_writes_us or self._may_follow(own, cell)):
             if not self._awaits_receipt(kind, own, now_us):
+                own.is_contested |= kind in self._undated_kinds and own.value != cell.value
                 self._restamp_cell(kind, cell.stamp + 1)
         else:
             self._undated_kinds.discard(kind)
