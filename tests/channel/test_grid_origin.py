@@ -9,6 +9,7 @@ from cellmesh.channel.propagation import Propagation
 from cellmesh.cli.compare import _list_plans
 from cellmesh.cli.main import main
 from cellmesh.errors import InputError
+from cellmesh.planning.repeater_links import list_repeater_links
 from cellmesh.planning.sites import add_sites
 from cellmesh.scenario.editing import remove_nodes
 from cellmesh.scenario.loading import load_scenario, load_written_scenario
@@ -50,6 +51,22 @@ def test_edit_of_an_imported_node_list_keeps_the_links(nodes_path, tmp_path):
     (tmp_path / "valley/nodes.csv").write_text(REDUCED_NODES_CSV)
     edited, original = load_scenario(tmp_path / "valley"), load_scenario(nodes_path)
     assert compute_backbone_power_mw(edited) == compute_backbone_power_mw(original)
+
+
+class RedrawnShadowingError(AssertionError):
+    """Without `grid_origin`, nothing records the origin of the earlier node list."""
+
+
+@pytest.mark.xfail(strict=True, raises=RedrawnShadowingError, reason="bug-shadowing-redrawn.md")
+def test_edit_of_a_bare_node_list_keeps_the_links(nodes_path):
+    original = load_scenario(nodes_path)
+    nodes_path.write_text(REDUCED_NODES_CSV)
+    edited = load_scenario(nodes_path)
+    assert edited.grid_origin == pytest.approx(original.grid_origin, abs=0.11)
+    [before], [after] = (list_repeater_links(each, [1]) for each in (original, edited))
+    assert after.margin_db == before.margin_db  # The median path loss stays.
+    if after.worst_margin_db != before.worst_margin_db:
+        raise RedrawnShadowingError
 
 
 def test_alternative_has_the_links_of_the_first_plan(nodes_path, tmp_path):

@@ -12,10 +12,10 @@ from cellmesh.planning.cases import Case, Variant
 from cellmesh.planning.comparison import select_rows
 from cellmesh.planning.conditions import list_condition_differences
 from cellmesh.planning.plans import Plan, list_plan_conclusions, select_best_plan
-from cellmesh.planning.sites import add_sites, measure_shortfalls
+from cellmesh.planning.sites import add_sites, measure_shortfalls, select_sites
 from cellmesh.scenario.editing import remove_nodes
 from cellmesh.scenario.loading import load_scenario
-from cellmesh.scenario.model import Action, ElevationFile, Event
+from cellmesh.scenario.model import Action, ElevationFile, Event, Link
 from tests.planning.test_selection import create_result
 from tests.planning.test_sites import create_outcome, invoke_command
 from tests.support.channel import create_layout, create_node
@@ -97,6 +97,7 @@ def replace_settings(**changes):
         (CREW.replace_nodes([replace(node, track=()) for node in CREW.nodes]), ["other tracks"]),
         (replace(CREW, messages=CREW.messages[:2]), ["other messages (message_count=2)"]),
         (replace(CREW, events=(*CREW.events, Event(9, Action.QUIET))), ["other events"]),
+        (replace(CREW, links=(Link(0, 1, 90),)), ["other path losses from links.csv"]),
     ],
 )
 def test_plan_may_change_the_repeaters_but_not_the_conditions(other, expected):
@@ -174,6 +175,16 @@ def test_capacity_is_that_of_the_worst_seed():
     lossy = Point(2, case.variant, [create_result(case, each, 10) for each in (1, 1, 0.98)])
     stale = Point(2, case.variant, [create_result(case, 1, each) for each in (10, 10, 200)])
     assert not (lossy.delivers_messages() or lossy.is_within_limits() or stale.is_within_limits())
+
+
+def test_site_that_ends_an_outage_of_six_minutes_is_chosen():
+    track = [(700, 5_000, 0), (710, 9_000, 0), (1_070, 9_000, 0), (1_080, 5_000, 0)]
+    masts = [create_node(name, 0, height_m=15, kind="repeater") for name in ("mast", "spare")]
+    scenario = create_layout(
+        [*masts, create_node("hut", -100), create_node("truck", 0, track=track)]
+    )
+    site = create_node("site", 12_000, height_m=15, kind="repeater")
+    assert select_sites(scenario, [site], 1).sites == [site]
 
 
 def test_short_outage_in_a_week_is_found():

@@ -47,6 +47,21 @@ def test_measured_snr_loses_its_margin_under_a_wider_preset(create_directory):
     assert (narrow_db, wide_db) == pytest.approx((7.5, 4.5))
 
 
+class MarginKeptError(AssertionError):
+    """`links.csv` does not state the bandwidth at which its `snr_db` was measured."""
+
+
+@pytest.mark.xfail(strict=True, raises=MarginKeptError, reason="bug-overridden-settings.md")
+def test_measured_snr_loses_its_margin_after_an_edit_of_the_bandwidth(create_directory):
+    directory = create_directory({"links.csv": "from,to,snr_db\nanna,ridge,-10"})
+    narrow_db = compute_margins_db(load_scenario(directory), [0, 1])[0, 1]
+    (directory / "scenario.toml").write_text("radio.bandwidth_khz = 500")
+    loss_db = narrow_db - compute_margins_db(load_scenario(directory), [0, 1])[0, 1]
+    assert -0.1 < loss_db < 3.1
+    if loss_db < 2.9:
+        raise MarginKeptError
+
+
 @pytest.mark.parametrize("value", ["325 m", "6288 ft"])
 def test_height_that_may_be_an_elevation_is_refused(value, create_directory):
     files = {"nodes.csv": f"name,kind,lat,lon,Height\npeak,repeater,46,8,{value}"}

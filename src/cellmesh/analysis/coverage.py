@@ -1,7 +1,8 @@
 """Repeater coverage of a scenario, from its true links. No protocol runs and no event applies."""
 
+import functools
 import itertools
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -164,14 +165,15 @@ class _Survey:
 
 
 def iterate_links(
-    scenario: Scenario, seeds: Sequence[int], times_s: Sequence[float]
+    scenario: Scenario, samples: Iterable[tuple[float, int]]
 ) -> Iterator[NDArray[np.bool_]]:
-    """Yield the links under each seed at each time. The seeds share one time's terrain paths."""
+    """Yield the links of each (time_s, seed). The seeds share one time's terrain paths."""
     terrain_source = Propagation(scenario)
-    propagations = [Propagation(scenario.replace_seed(seed), terrain_source) for seed in seeds]
-    for time_s in times_s:
-        for propagation in propagations:
-            yield propagation.compute_links(to_microseconds(time_s))
+    get_propagation = functools.cache(
+        lambda seed: Propagation(scenario.replace_seed(seed), terrain_source)
+    )
+    for time_s, seed in samples:
+        yield get_propagation(seed).compute_links(to_microseconds(time_s))
 
 
 def list_seeds(scenario: Scenario, count: int = COVERAGE_SEED_COUNT) -> list[int]:
@@ -188,7 +190,7 @@ def compute_coverage(scenario: Scenario, seeds: Sequence[int] = ()) -> Coverage:
     survey = _Survey(is_repeater, len(seeds))
     for (weight, seed_index), links in zip(
         itertools.product(weights.values(), range(len(seeds))),
-        iterate_links(scenario, seeds, list(weights)),
+        iterate_links(scenario, itertools.product(weights, seeds)),
         strict=True,
     ):
         survey.add_sample(links, seed_index, weight)

@@ -40,6 +40,8 @@ def list_condition_differences(reference: Scenario, other: Scenario) -> list[str
     shared_names = reference.node_index_by_name.keys() & nodes_by_name.keys()
     if _list_events(other, shared_names) != _list_events(reference, shared_names):
         differences.append("other events")
+    if _list_links(other, shared_names) != _list_links(reference, shared_names):
+        differences.append("other path losses from links.csv")
     return differences
 
 
@@ -48,6 +50,15 @@ def _list_messages(scenario: Scenario) -> list[tuple[object, ...]]:
         (each.time_s, scenario.nodes[each.sender].name, each.recipient, each.text, each.flags)
         for each in scenario.messages
     ]
+
+
+def _list_links(scenario: Scenario, names: Container[str]) -> dict[frozenset[str], float]:
+    """Equal rows of `snr_db` or `rssi_dbm` give other losses at another bandwidth or power."""
+    losses_db = {
+        frozenset((scenario.nodes[first].name, scenario.nodes[second].name)): loss_db
+        for first, second, loss_db in scenario.links
+    }
+    return {pair: loss for pair, loss in losses_db.items() if all(name in names for name in pair)}
 
 
 def _list_events(scenario: Scenario, names: Container[str]) -> list[tuple[object, ...]]:

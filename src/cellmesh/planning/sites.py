@@ -1,5 +1,6 @@
 """The choice of repeater sites from their links. See journal/site-choice.md."""
 
+import itertools
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -14,8 +15,8 @@ from cellmesh.scenario.model import Node, NodeKind, Scenario
 
 Booleans = NDArray[np.bool_]
 
-SELECTION_SAMPLE_COUNT = 40  # Times multiplied by seeds.
-MAX_SELECTION_TIME_COUNT = 8
+SELECTION_SEED_COUNT = 40
+MAX_SELECTION_TIME_COUNT = 120  # One radio's outage between two of them is below `MIN_GAIN`.
 # A radio in the main group scores 1, and this much more with 0, 1, or 2 and more repeaters.
 REPEATER_SCORES = np.array([0, 1, 1.1])
 MIN_GAIN = 0.05  # Half of what one radio's second repeater adds.
@@ -81,10 +82,10 @@ def select_sites(scenario: Scenario, candidates: Sequence[Node], site_count: int
     times_s = list_sample_times_s(scenario)
     times_s = times_s[:: -(-len(times_s) // MAX_SELECTION_TIME_COUNT)]
     seeds = [
-        derive_key(scenario.settings.seed, "sites", index)
-        for index in range(SELECTION_SAMPLE_COUNT // len(times_s))
+        derive_key(scenario.settings.seed, "sites", index) for index in range(SELECTION_SEED_COUNT)
     ]
-    samples = list(iterate_links(combined, seeds, times_s))
+    repeated_times_s = sorted(times_s * max(1, len(seeds) // len(times_s)))
+    samples = list(iterate_links(combined, zip(repeated_times_s, itertools.cycle(seeds))))
     is_radio = _list_radios(combined)
     is_present = np.arange(len(combined.nodes)) < len(scenario.nodes)
     sites, gains_by_step = [], []
@@ -108,7 +109,7 @@ def measure_shortfalls(
     is_radio = _list_radios(combined)
     weights = merge_sample_times(scenario)
     samples = []
-    for links in iterate_links(combined, seeds, list(weights)):
+    for links in iterate_links(combined, itertools.product(weights, seeds)):
         for count in node_counts:
             mesh = _analyse_mesh(links[:count, :count], is_radio[:count])
             is_short = np.stack([mesh.repeater_counts == 0, mesh.labels != mesh.main_label])
