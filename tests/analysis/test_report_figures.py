@@ -93,7 +93,8 @@ def test_slowest_messages_include_recipients_out_of_contact(history, has_earlier
     history.add_action(550, "partition", 2)
     history.add_action(1000, "heal")
     history.deliver(2, 1200, history.send(0, 600, "node-2"))
-    history.send(0, 300)  # Within the warm-up.
+    history.deliver(1, 210, history.send(0, 200, "node-1"))  # Within the warm-up.
+    history.send(0, 300)  # Of the warm-up, but never delivered.
     history.check()
     if has_earlier_columns:
         path = history.output_directory / "details/messages.csv"
@@ -101,6 +102,7 @@ def test_slowest_messages_include_recipients_out_of_contact(history, has_earlier
         path.write_text("".join(line.rsplit(",", 3)[0] + "\n" for line in lines))
     rows = render_page(history).xpath("//*[@id='messages']//tr[td]")
     assert [row.xpath("td/text()")[2:] for row in rows] == [
+        ["#all", "never", "node-1", "2 of 2"],
         ["node-2", "10 min", "node-2", "0 of 1"],
         ["node-1", "3 s", "node-1", "0 of 1"],
     ]

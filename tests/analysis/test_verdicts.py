@@ -1,5 +1,6 @@
 """The verdict on each promise, and the figures that a person is shown first."""
 
+import csv
 from dataclasses import replace
 
 import pytest
@@ -97,6 +98,14 @@ def test_intended_deliveries_include_recipients_that_are_cut_off(history):
         "in steady contact 100%",
         "Cut off node-2 for 10 min",
     ]
+
+
+def test_details_count_the_undelivered_messages_of_the_warm_up(history, tmp_path):
+    history.send(0, 399)
+    history.check()
+    [path] = tmp_path.rglob("details/messages.csv")
+    [row] = csv.DictReader(path.read_text().splitlines())
+    assert (row["intended_undelivered_count"], row["intended_completion_s"]) == ("2", "inf")
 
 
 def test_removing_the_critical_repeater_lowers_the_leading_figure(tmp_path):

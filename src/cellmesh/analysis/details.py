@@ -141,9 +141,8 @@ class DetailWriter:
             )
         as_sender, as_recipient = np.zeros((2, node_count), np.int64)
         for outcome in outcomes:
-            if outcome.is_timed:
-                as_sender[outcome.message.sender] += (~outcome.is_delivered).sum()
-                as_recipient[outcome.message.readers] += ~outcome.is_delivered
+            as_sender[outcome.message.sender] += (~outcome.is_delivered).sum()
+            as_recipient[outcome.message.readers] += ~outcome.is_delivered
         columns["intended_undelivered_as_sender_count"] = as_sender
         columns["intended_undelivered_as_recipient_count"] = as_recipient
         kinds = [node.kind for node in self._run.history.scenario.nodes]
@@ -191,10 +190,8 @@ class DetailWriter:
             len(undelivered),
             "; ".join(undelivered[:MAX_LISTED_READER_COUNT]),
             *self._find_slowest(outcome, outcome.catch_up_delays_s),
-            *self._find_slowest(
-                outcome, np.where(outcome.is_timed, outcome.delivery_delays_s, math.nan)
-            ),
-            int((~outcome.is_delivered).sum()) if outcome.is_timed else 0,
+            *self._find_slowest(outcome, outcome.intended_delays_s),
+            int((~outcome.is_delivered).sum()),
         )
 
     def write_unconverged(self, lags: Sequence[NamedLag]) -> None:
