@@ -7,8 +7,13 @@ import pytest
 from cellmesh.protocol.calls import unpack_call
 from cellmesh.protocol.core.call_log import MAX_ENDED_CALL_COUNT
 from cellmesh.protocol.core.records import CALL_LOG, EMERGENCY, MEMBER, STATUS, Cell
+from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.effects import CellAcknowledged
-from cellmesh.protocol.values import WriteRefusedError
+from cellmesh.protocol.values import PLACE_KINDS, WriteRefusedError
+
+
+class EmergencyWithheldError(Exception):
+    """An alive owner's unchanged emergency is only last known."""
 
 
 def write_emergency(owner, text, call_id=None):
@@ -148,6 +153,23 @@ def test_owner_keeps_its_clear_over_a_higher_version_of_that_call(ana):
     write_emergency(ana, None)
     ana.restart().merge_records(call._replace(stamp=call.stamp + 3_600_000))
     assert list_calls(ana, ana) == [("trapped", False)]
+
+
+@pytest.mark.xfail(strict=True, raises=EmergencyWithheldError, reason="journal/calls.md")
+def test_restarted_reader_shows_an_emergency_although_it_lacks_a_place(ana, ben):
+    write_emergency(ana, "trapped")
+    ben.receive_all(ana)
+    ana.state.write_cell(PLACE_KINDS[0], "perimeter", ana.now_us)
+    ben.restart().timeline.advance(60)
+    ben.synchronize_clocks(ana)
+    assert ben.receive_frame(ana, (), [(ana, Form.FULL)])
+    assert list_calls(ben, ana) == [("trapped", True)]
+    assert get_shown_call(ben, ana).is_active
+    is_withheld = EMERGENCY not in ben.view_owner(ana).cells
+    ben.receive_all(ana)
+    assert EMERGENCY in ben.view_owner(ana).cells
+    if is_withheld:
+        raise EmergencyWithheldError
 
 
 @pytest.mark.parametrize("seed", range(60))
