@@ -18,7 +18,7 @@ Seconds until the whole crew has three revocations, in process, over 6 to 10 see
 | Exactly at the other clock's window; passes of long frames and of fragments alternate | 68 to 370 | 64 to 470 |
 | The same with a token bucket in place of the doubling | 48 to 330 | Not recorded |
 | A third of the frames in the own windows, and near nodes first | 46 to 450 | 50 to 300 |
-| **The same after a wait of two laps, with a larger burst** | 76 to 348 | Not run |
+| **The same after a wait of two laps, with a larger burst** | 74 to 348, over 24 seeds | Not run |
 
 The own windows came from soak seed 9107422. One radio with the old key stood among busy radios with the new one, so the quiet
 time was not that of its clock. There, heard answers had also spent the relays' budget for turns. So a node has two budgets: one for all that it
@@ -38,7 +38,7 @@ On a single path the record has the priority of a call for help, behind the call
 |---|---|---|
 | Ten revocations in a row in a canyon of 47 nodes | Split for 15 to 35 minutes | No false gone report; a call takes 9 s |
 | 14 revocations, one in 20 minutes | 641 false gone pairs | None; 10 s |
-| The last of four repeaters and their radios at 1% has the record | 1,480 to 3,588 s | 350 to 742 s |
+| The last of four repeaters and their radios at 1% has the record | 1,480 to 3,588 s | 24 to 374 s, mostly 26, over 20 seeds |
 | A crew signs three while cut off; the last node of a valley of 42 radios, after the heal | 64 to 194 s | 48 to 76 s, before the wait of two laps |
 | The same in a canyon of 40 radios | 204 to 354 s | 246 to 542 s |
 
@@ -47,10 +47,6 @@ On a single path the record has the priority of a call for help, behind the call
 - A stolen radio reads and forges for the documented 300 s in every mesh. In a small one that was about half.
 - A late revocation crosses a canyon more slowly in these few runs. The slowest spent 224 s on the way from the crew to the first repeater.
 - A long answer jams one turn of the other clock. A revoked radio that keeps sending costs its neighbourhood one more turn's airtime in eight laps.
-
-## Why rosters do not converge in the fault search
-
-Not yet traced.
 
 ## Open
 

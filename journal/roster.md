@@ -95,6 +95,8 @@ other's, although only one had the newer key. Now only the same revocation suppr
 
 ## Open
 
+Later entries replace some of this: [merged changes](merged-roster-changes.md) and [announcements](key-announcements.md).
+
 - Groups with different keys cannot agree on turns, so their announcements can collide for minutes. Seed 1023 still converges 278 s into its final quiet.
 - Two nodes that revoke the same radio without knowing of each other replace its cell. Until the later one's time, the earlier key is in force again.
 - A radio without the revocation believes a thief, and may later carry forged records into the mesh. Only a signature on each record would stop that.

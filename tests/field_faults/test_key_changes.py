@@ -5,12 +5,14 @@ from itertools import combinations, pairwise
 
 import pytest
 
+from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
-from cellmesh.protocol.core.records import REVOCATION
+from cellmesh.protocol.core.records import REVOCATION, ROSTER
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.scenario.model import Link, Node, NodeKind, RadioConfig, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
+from cellmesh.soak.search import CaseKey, evaluate_case
 from tests.field_faults.test_roster import change_roster, view_roster, wait_for_text
 
 LINK_LOSS_DB = 125
@@ -87,3 +89,38 @@ def test_revocations_in_a_row_share_one_record_and_one_key_change(start_mesh):
     assert mesh.now_us + view_roster(mesh, "ben").key_switch_in_us <= start_us + 301e6
     assert mesh.finish().violations == []
     assert not any(each.is_pending for each in view_roster(mesh, "ana").entries)
+
+
+def test_late_entry_precedes_a_backlog_of_messages_on_a_single_path():
+    names = ["ridge-near", "ridge-far", "ana", "ben"]
+    mesh = start_linked_mesh(names, pairwise(["ana", "ridge-near", "ridge-far", "ben"]))
+    mesh.advance(400)
+    mesh.apply_action("partition", ["ana"])
+    change_roster(mesh, "channels", "ben", "#all #task-force")
+    ids = [mesh.send_message("ana", "#all", f"report {x} from the north flank") for x in range(120)]
+    source, relay = (mesh.get_node(name)._state for name in ("ana", "ridge-near"))
+    now_us = mesh._read_monotonic_us("ridge-near")
+    for message_id in ids:
+        relay.merge_record(source.store.get_record(message_id), now_us, now_us)
+    relay.merge_record(source.store.cells[ROSTER][3], DISTANT_PAST_US, now_us)
+    mesh.wait_until(
+        lambda: "#task-force" in mesh.get_owner("ridge-far", "ben").member.channels, 900
+    )
+    assert len(mesh.get_node("ridge-far")._state.store.rings.get(2, ())) < len(ids) / 8
+
+
+class RosterLagError(AssertionError):
+    pass
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    strict=True, raises=RosterLagError, reason="journal/bug-roster-converges-late.md"
+)
+def test_entry_that_a_chain_missed_is_repaired_during_a_backlog():
+    key = CaseKey(9100096, is_fire_day=True, has_roster_changes=True)
+    findings = {each.kind: each for each in evaluate_case(key).findings}
+    assert not findings.keys() & {"unsigned_roster_change", "version_regression", "false_gone"}
+    if lag := findings.get("roster_not_converged"):
+        assert lag.detail.count("'channels'") == 1 and "revocation" not in lag.detail
+        raise RosterLagError(lag.detail)
