@@ -122,5 +122,5 @@ def test_entry_that_a_chain_missed_is_repaired_during_a_backlog():
     findings = {each.kind: each for each in evaluate_case(key).findings}
     assert not findings.keys() & {"unsigned_roster_change", "version_regression", "false_gone"}
     if lag := findings.get("roster_not_converged"):
-        assert lag.detail.count("'channels'") == 1 and "revocation" not in lag.detail
-        raise RosterLagError(lag.detail)
+        assert lag.description.count("'channels'") == 1 and "revocation" not in lag.description
+        raise RosterLagError(lag.description)

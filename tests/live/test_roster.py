@@ -116,6 +116,7 @@ def test_radio_is_renamed_and_reassigned(mesh):
         (("set", "ben"), "neither a new name nor channels"),
         (("set", "benn", "--name", "x"), "did you mean 'ben'"),
         (("set", "ben", "--name", "a\x1bb"), "control character"),
+        (("revoke", "address-900"), "unknown node"),
         (("revoke", "ana"), "use another node"),
     ],
 )

@@ -8,13 +8,13 @@ from cellmesh.client import model, requests
 from cellmesh.client.directory import DataDirectory, Manifest, resolve_name
 from cellmesh.errors import InputError
 from cellmesh.protocol.interface import MeshNode
-from cellmesh.protocol.provisioning import MAX_NODE_COUNT, Member, NodeKind
+from cellmesh.protocol.provisioning import Member, NodeKind
 from cellmesh.protocol.roster_interface import RosterChange, RosterEntry, RosterNode, RosterView
 from cellmesh.protocol.values import WriteRefusedError
 from cellmesh.scenario.names import get_lookup_key
 from cellmesh.scenario.roster_values import parse_roster_channels, parse_roster_name
 
-_PLACEHOLDER_PATTERN = re.compile(r"address-([0-9]{1,4})")
+_PLACEHOLDER_PATTERN = re.compile(r"address-[0-9]+")
 
 
 class RosterApi:
@@ -28,7 +28,7 @@ class RosterApi:
     ) -> None:
         self._directory = directory
         self._manifest = manifest
-        self._names = manifest.map_node_names()
+        self._names = _map_known_names(manifest)
         self._get_node = get_node
 
     def get_name(self, node: MeshNode, address: int) -> str:
@@ -47,9 +47,10 @@ class RosterApi:
         for address, each in self._names.items():
             if each == name:
                 return address
-        if (match := _PLACEHOLDER_PATTERN.fullmatch(name)) and int(match[1]) < MAX_NODE_COUNT:
-            return int(match[1])  # A client may have got a message before its sender's name.
         pairs = self._list_names()
+        # A client may have got a message before its sender's name.
+        if address_set := {each for _, each in pairs if name == f"address-{each}"}:
+            return address_set.pop()
         key = get_lookup_key(resolve_numbered_name("node", name, [each for each, _ in pairs]))
         addresses = {address for each, address in pairs if get_lookup_key(each) == key}
         if len(addresses) > 1:
@@ -122,7 +123,7 @@ class RosterApi:
 
     def _reload_names(self) -> None:
         with contextlib.suppress(InputError):  # The roster names the radio later.
-            self._names = self._directory.read_manifest().map_node_names()
+            self._names = _map_known_names(self._directory.read_manifest())
 
     def _parse_unused_name(self, text: str, address: int) -> str:
         name = _parse_new_name(text)
@@ -146,6 +147,11 @@ class RosterApi:
             return node.view_roster(now_us)
         members = (owner.member for owner in node.list_owners(now_us))
         return RosterView([RosterEntry(each, (), True, False, False) for each in members], 0, ())
+
+
+def _map_known_names(manifest: Manifest) -> dict[int, str]:
+    """The roster may name a retired address, for which a manifest has a placeholder."""
+    return {key: name for key, name in enumerate(manifest.node_names) if name != f"address-{key}"}
 
 
 def _parse_new_name(text: str) -> str:

@@ -26,6 +26,10 @@ def is_bulletin(record: Record) -> bool:
     return isinstance(record, Cell) and record.kind in BULLETIN_KINDS
 
 
+def is_signed(record: Record) -> bool:
+    return isinstance(record, Cell) and record.kind in SIGNED_KINDS
+
+
 def list_offsets(context: NodeContext, record: Record, free_bits: int) -> list[int]:
     """Return the offsets of the fewest overlapping fragments that cover `record`."""
     size_bytes = len(encode_record(context.network, record))

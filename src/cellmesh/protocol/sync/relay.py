@@ -27,7 +27,7 @@ from cellmesh.protocol.core.records import (
 from cellmesh.protocol.core.roster import MAX_SWITCH_DELAY_US
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.acknowledgements import PendingAcknowledgements
-from cellmesh.protocol.sync.bulletins import BulletinBudget, is_bulletin, list_offsets
+from cellmesh.protocol.sync.bulletins import BulletinBudget, is_bulletin, is_signed, list_offsets
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame
 from cellmesh.protocol.sync.index import list_topics
@@ -246,20 +246,28 @@ class Relay:
         self._add_items(body, items, 0)
 
     def add_bulletins(self, body: FrameBody, now_us: int) -> None:
-        """Among many relays, add the new and the requested ones, and whole if they fit."""
+        """Add the new and the requested ones, and whole if they fit.
+
+        On a single path only roster changes precede the messages, and an old one too.
+        """
         (budget := self._bulletin_budget).start_turn()
         queue = self.queue
-        if not (queue.has_parallel_paths() and any(map(is_bulletin, queue.list_records()))):
+        is_parallel = queue.has_parallel_paths()
+        is_selected = is_bulletin if is_parallel else is_signed
+        if not any(map(is_selected, queue.list_records())):
             return
-        items = [x for x in chain(*queue.list_due_items(now_us)) if is_bulletin(x.record)]
+        items = [x for x in chain(*queue.list_due_items(now_us)) if is_selected(x.record)]
         for item in sorted(items, key=lambda item: item.exposure):
             size_bits = body.count_bits(create_update(self._state, item.record))
             if is_long := size_bits > body.free_bits + body.writer.size_bits:
                 size_bits = body.free_bits
-            is_due = item.limit > OLD_EXPOSURE or item.demand > 0
+            if is_parallel:
+                is_due = item.limit > OLD_EXPOSURE or item.demand > 0
+            else:
+                is_due = not (item.is_urgent or item.is_repeat)
             if is_due and size_bits <= min(body.free_bits, budget.balance_bits):
                 # Or all relays would send the same part. The second pass has the earlier parts.
-                if is_long and not (item.offset or item.is_sent):
+                if is_long and is_parallel and not (item.offset or item.is_sent):
                     offsets = list_offsets(self._context, item.record, size_bits)
                     item.offset = self._context.rng.choice(offsets)
                 self._add_items(body, [item], 0, None if item.is_pushed else Purpose.REPAIR)
