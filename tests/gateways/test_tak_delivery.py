@@ -90,6 +90,17 @@ def test_alert_from_while_the_gateway_was_stopped_reaches_the_mesh(stub_node, ta
         raise MessageLostError
 
 
+@pytest.mark.xfail(strict=True, raises=MessageLostError, reason="taky routes by the room's name")
+def test_broadcast_with_a_translated_room_name_passes_taky(stub_node, taky):
+    with start_gateway(stub_node, taky), TakUser(taky) as user:
+        user.wait_for_marker("ridge")
+        user.send_chat("Weg frei", room_name="Alle Chaträume")
+        user.send_gateway_chat("#all: end")  # The documented alternative.
+        wait_until(lambda: stub_node.sent_messages and "end" in stub_node.sent_messages[-1].text)
+    if len(stub_node.sent_messages) == 1:
+        raise MessageLostError
+
+
 def test_repeat_of_a_refused_alert_is_sent(stub_node, server):
     def refuse_message(request):
         if isinstance(request, requests.SendMessage):
@@ -157,6 +168,22 @@ def test_dismissed_place_stays_deleted_after_a_restart(stub_node, server):
         gateway.start()
         server.accept_connection()
         server.wait_for_event(uid=f"{uid}-end")
+
+
+@pytest.mark.parametrize("is_deletion", [False, True])
+def test_change_of_a_radios_place_is_undone_with_a_notice(stub_node, server, is_deletion):
+    places = {"place_0": create_place_cell(1, "Zone", (39.5, -121))}
+    stub_node.set_view(replace(stub_node.views[1], places=places))
+    with start_gateway(stub_node, server):
+        server.accept_connection()
+        marker = server.wait_for_event(type="b-m-p-s-m")
+        server.events.clear()
+        event = set_year(etree.tostring(marker).decode().replace("39.5", "39.6"), 2090)
+        event = event.replace('__cellmesh time="2090', '__cellmesh time="2020')
+        link = f'<link uid="{marker.get("uid")}"/><__forcedelete/>'
+        server.send_events(format_event("x", "t-x-d-d", link) if is_deletion else event)
+        server.wait_for_chat("which only ana can change")
+        assert server.wait_for_event(uid=marker.get("uid")).find("point").get("lat") == "39.5"
 
 
 def test_imported_place_follows_the_mesh_under_its_own_uid(tmp_path, server):

@@ -6,8 +6,10 @@ Only "ana" writes. A history ends with a heal, in which the nodes exchange all t
 import random
 import sys
 
+import msgspec
 import pytest
 
+from cellmesh.protocol.core.outbox import RESTORED_KEY
 from cellmesh.protocol.core.records import Message
 from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.effects import (
@@ -132,7 +134,9 @@ class History:
     def lose_disk(self, name):
         is_restored = name in self.snapshots and self.rng.random() < 0.7
         records, inbox = self.snapshots[name] if is_restored else ({}, [])
-        self.log.append(f"{name} loses its disk: {is_restored=}")
+        if is_restored and name == "ana" and len(self.log) % 2:  # As after `cellmesh restore`.
+            records = records | {RESTORED_KEY: msgspec.msgpack.encode(True)}
+        self.log.append(f"{name} loses its disk: {is_restored=} {RESTORED_KEY in records=}")
         self.restart_node(name, records)
         self.inboxes[name] = list(inbox)
         self.lost_disk_names.add(name)
@@ -245,15 +249,19 @@ class History:
         self.exchange_all()
         for name, node in self.nodes.items():
             view = node.view_owner(self.owner)
-            assert (view.state, view.last_known) == (OwnerState.ALIVE, {}), name
-            indexes = {kind: self.writes[cell.copy.value][0] for kind, cell in view.cells.items()}
+            # An owner lists what it has adopted as last known.
+            adopted = view.last_known if node is self.owner and name in self.lost_disk_names else {}
+            assert (view.state, view.last_known) == (OwnerState.ALIVE, adopted), name
+            cells = {**adopted, **view.cells}
+            indexes = {kind: self.writes[cell.copy.value][0] for kind, cell in cells.items()}
             assert {kind: indexes.get(kind) for kind in KINDS} == expected_indexes, name
             assert set(node.list_records()) == set(self.owner.list_records()), name
-        for message in self.owner.state.store.rings[self.owner.address].values():
+        ring = self.owner.state.store.rings[self.owner.address]
+        for message in self.owner.state.store.list_messages(self.owner.address):
             index, recipient = self.sends[message.id]
             for name in RECIPIENTS[recipient] if message.body else ():
                 assert index in self.list_delivered_indexes(name), f"{name} lacks {index}"
-            if not self.lost_disk_names:
+            if not self.lost_disk_names and message.link in ring:
                 expected = (
                     WriteState.DELIVERED if recipient in self.nodes else WriteState.ACKNOWLEDGED
                 )

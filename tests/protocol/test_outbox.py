@@ -2,7 +2,13 @@
 
 import pytest
 
-from cellmesh.protocol.effects import MessageAcknowledged, MessageExpired, ReceiptReceived
+from cellmesh.protocol.core.records import MEMBER
+from cellmesh.protocol.effects import (
+    MessageAcknowledged,
+    MessageConfirmed,
+    MessageExpired,
+    ReceiptReceived,
+)
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.values import RING_SIZE, WriteRefusedError
 
@@ -54,13 +60,36 @@ def test_only_an_undelivered_direct_message_expires(ana, cho):
     assert record_counts[1] == record_counts[2]
 
 
-def test_receipt_of_an_expired_message_is_reported_once(ana, ben):
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_receipt_of_an_expired_message_is_reported_once(ana, ben, is_restarted):
     ben.merge_records(expired := ana.send_acknowledged_message("ben", "text"))
     for _ in range(RING_SIZE):
         ana.send_message("#all", "text")
     assert ana.take_events(MessageExpired) == [MessageExpired(expired.id)]
-    ana.merge_records(*ben.list_receipts() * 2)
+    for _ in range(2):
+        (ana.restart() if is_restarted else ana).merge_records(*ben.list_receipts())
     assert ana.take_events(MessageEvent) == [ReceiptReceived(expired.id)]
+
+
+@pytest.mark.parametrize("recovered_count", [RING_SIZE, RING_SIZE - 1])
+def test_pending_message_of_a_backup_does_not_leave_the_ring_in_silence(ana, recovered_count):
+    """Only a whole ring of its own boot proves that it was acknowledged."""
+    first = ana.send_message("#all", "first")
+    snapshot = ana.take_snapshot()
+    ana.state.note_held_elsewhere(first)
+    later = [ana.send_acknowledged_message("#all", "later") for _ in range(recovered_count)]
+    ana.restart(snapshot).send_message("#all", "after the restore")
+    ana.take_events()
+    ana.merge_records(*reversed(later))
+    expected = MessageAcknowledged if recovered_count == RING_SIZE else MessageExpired
+    assert ana.take_events(MessageEvent) == [expected(first.id)]
+
+
+def test_walk_in_prompts_a_new_list_of_an_orders_recipients(ana, dee):
+    message_id = ana.state.send_message("#all", "pull back", ana.now_us, needs_confirmation=True)
+    ana.merge_records(dee.get_cell(dee, MEMBER))
+    assert ana.take_events(MessageConfirmed) == [MessageConfirmed(message_id, ())]
+    assert dee.address in ana.state.get_confirmation(message_id).missing
 
 
 @pytest.mark.parametrize("recipient", ["ana", "dee", "#unknown"])
@@ -103,3 +132,24 @@ def test_receipts_reach_a_sender_that_filled_its_ring_while_cut_off(ana, ben, ri
     ana.receive_all(ridge)
     confirmed_ids = [event.message_id for event in ana.take_events(ReceiptReceived)]
     assert sorted(confirmed_ids) == [each.id for each in messages]
+
+
+class EarlyExpiryError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=EarlyExpiryError, reason="journal/open-message-bugs.md")
+def test_recovered_message_evicts_no_later_one_of_a_lagging_clock(ana, ben, timeline):
+    timeline.advance(600)
+    recovered = ana.send_message("ben", "lost disk")
+    ana.wall_clock_error_s = -300
+    ana.wipe()
+    messages = [ana.send_acknowledged_message("ben", "later") for _ in range(RING_SIZE)]
+    ana.restart().merge_records(recovered)
+    expired = ana.take_events(MessageExpired)
+    ben.receive_all(ana)
+    entries = ben.take_inbox_entries()
+    assert len(expired) <= 1
+    assert sum(each.startswith(("later", "gap")) for each in entries) == len(messages)
+    if expired:
+        raise EarlyExpiryError(expired)

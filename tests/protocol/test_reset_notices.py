@@ -3,9 +3,11 @@
 import random
 import string
 
+import msgspec
 import pytest
 
-from cellmesh.protocol.core.records import LOSS
+from cellmesh.protocol.core.outbox import RESTORED_KEY
+from cellmesh.protocol.core.records import FORK, LOSS
 from cellmesh.protocol.values import RING_SIZE
 from tests.support.inbox_events import describe_events
 
@@ -213,7 +215,103 @@ def test_reader_does_not_wait_for_a_recovered_message_that_has_left_the_ring(ana
     ana.timeline.advance(60)
     for _ in range(RING_SIZE - 1):
         ana.send_acknowledged_message("#all", "later")
-    assert ana.state.store.get_record(recovered.key) is None
+    assert recovered.link not in ana.state.store.rings[ana.address]
     ben.receive_all(ana)
     entries = ben.wait_with_relay(ridge, 3600, [ana])
     assert sum(each.startswith("later") for each in entries) == RING_SIZE - 1
+
+
+@pytest.mark.parametrize("is_in_row", [False, True])
+def test_sender_that_recovers_only_a_cell_announces_its_lost_disk(ana, ben, is_in_row):
+    ana.write_position(45.1) if is_in_row else ana.write_status("on scene")
+    ben.receive_all(ana)
+    ana.send_message("ben", "lost")
+    ana.wipe().receive_all(ben)
+    assert ana.get_cell(ana, LOSS) in ana.state.unacknowledged.values()
+    assert ben.receive_frame(ana, [ana.send_message("ben", "later")])
+    assert ben.take_inbox_entries() == ["reset", "later"]
+
+
+def test_second_lost_disk_is_announced_although_the_first_was(ana, ben):
+    ben.merge_records(ana.send_message("ben", "first disk"))
+    ben.merge_records(ana.wipe().send_message("ben", "second disk"), age_s=1)
+    assert ben.take_inbox_entries() == ["first disk", "reset", "second disk"]
+    ana.receive_all(ben)
+    ben.merge_records(ana.send_message("ben", "before the backup"), age_s=1)
+    snapshot = ana.restart().take_snapshot()
+    ben.merge_records(ana.write_status("on scene"))
+    ana.send_message("ben", "lost")
+    ben.take_events()
+    ana.restart(snapshot).receive_all(ben)
+    assert ben.receive_frame(ana, [ana.send_message("ben", "later")])
+    assert ben.take_inbox_entries() == ["reset", "later"]
+
+
+def test_sender_that_learns_of_its_loss_after_a_send_announces_it_at_once(ana, ben):
+    ben.merge_records(ana.write_status("on scene"))
+    ana.send_message("ben", "lost")
+    assert ben.deliver_records(ana.wipe().send_message("ben", "later")) == ["later"]
+    ana.receive_all(ben)
+    ben.receive_all(ana)
+    assert ben.take_inbox_entries() == ["reset"]
+
+
+def test_message_of_a_wiped_disk_outlasts_a_whole_ring_of_the_next(ana, ben, ridge):
+    lost = ana.send_message("ben", "lost")
+    ana.wipe()
+    later = [ana.send_acknowledged_message("ben", "later") for _ in range(RING_SIZE)]
+    assert ben.deliver_records(*later) == ["later"] * RING_SIZE
+    ridge.merge_records(*later, lost)
+    ben.receive_all(ridge)
+    assert ben.take_inbox_entries() == ["reset", "lost (order unknown)"]
+
+
+@pytest.mark.parametrize("is_lost_boot_new", [False, True])
+def test_message_that_a_restored_senders_ring_has_superseded_gives_a_notice(
+    ana, ben, ridge, is_lost_boot_new
+):
+    common = ana.send_acknowledged_message("ben", "common")
+    snapshot = ana.take_snapshot()
+    lost = (ana.restart() if is_lost_boot_new else ana).send_message("ben", "lost")
+    ana.restart(snapshot)
+    later = [ana.send_acknowledged_message("ben", "later") for _ in range(RING_SIZE + 1)]
+    assert "reset" not in ben.deliver_records(common, *later)
+    ridge.merge_records(common, *later, common)
+    assert ridge.get_cell(ana, FORK) is None
+    ridge.merge_records(lost)
+    ben.receive_all(ridge)
+    assert ben.take_inbox_entries() == ["reset"]
+
+
+def restore_with_marker(node, snapshot, is_clock_set=True):
+    node.timeline.advance(10)
+    node.boot(snapshot | {RESTORED_KEY: msgspec.msgpack.encode(True)}, is_clock_set)
+    return node
+
+
+@pytest.mark.parametrize("is_clock_set", [False, True])
+@pytest.mark.parametrize("has_common_message", [False, True])
+def test_known_restore_gives_one_notice_before_the_next_message(
+    ana, ben, has_common_message, is_clock_set
+):
+    if has_common_message:
+        assert ben.deliver_records(ana.send_message("ben", "common")) == ["common"]
+    snapshot = ana.take_snapshot()
+    ana.send_message("ben", "lost")
+    later_id = restore_with_marker(ana, snapshot, is_clock_set).send_message("ben", "later").id
+    ana.synchronize_clocks(ben)
+    assert ben.receive_frame(ana, [ana.state.store.get_record(later_id)])
+    assert ben.take_inbox_entries() == ["reset", "later"]
+    ana.restart().synchronize_clocks(ben)
+    assert ben.receive_frame(ana, [ana.send_message("ben", "last")])
+    assert ben.take_inbox_entries() == ["last"]
+
+
+def test_message_after_a_known_restore_supersedes_none_of_the_lost_disk(ana, ben, ridge):
+    common = ana.send_acknowledged_message("cho", "common")
+    snapshot = ana.take_snapshot()
+    lost = [ana.send_acknowledged_message(name, "lost") for name in ["ben"] + ["cho"] * RING_SIZE]
+    restore_with_marker(ana, snapshot)
+    ridge.merge_records(common, *lost, *(ana.send_message(name, "new") for name in ("cho", "ben")))
+    ben.receive_all(ridge)
+    assert "lost" in (each.split()[0] for each in ben.take_inbox_entries())

@@ -1,6 +1,7 @@
 """Writes histories by hand, without a protocol. Times are seconds and may come in any order."""
 
 import csv
+from dataclasses import replace
 from operator import itemgetter
 
 from cellmesh.analysis.checker import check_run
@@ -35,6 +36,11 @@ class HistoryBuilder:
         self.has_opaque_versions = False  # Then a version's fields name no session, and decrease.
         self._counter = 0
         self._contents = {}  # message -> (recipient, text)
+
+    def remove_from_roster(self, node):
+        nodes = list(self.scenario.nodes)
+        nodes[node] = replace(nodes[node], on_roster=False)
+        self.scenario = replace(self.scenario, nodes=tuple(nodes))
 
     def record(self, node, time_s, name, *arguments):
         self.node_calls[node].append((time_s, name, arguments))
@@ -98,12 +104,11 @@ class HistoryBuilder:
     def evict(self, node, time_s, message):
         self.record(node, time_s, "sync", str(message), message, True)
 
-    def deliver(self, reader, time_s, *messages, age_s=None, is_late=False):
+    def deliver(self, reader, time_s, *messages, age_s=None, is_late=False, flags=()):
         age_us = None if age_s is None else to_microseconds(age_s)
         for message in messages:
-            self.record(
-                reader, time_s, "delivery", message, *self._contents[message], age_us, is_late
-            )
+            fields = (*self._contents[message], age_us, is_late, *flags)
+            self.record(reader, time_s, "delivery", message, *fields)
 
     def notice_reset(self, reader, time_s, message):
         """Name the session of `message`."""
@@ -155,8 +160,26 @@ class HistoryBuilder:
         finalize_history(directory, scenario_name="test", end_us=end_us, **defaults | settings)
 
     def check(self, **settings):
-        self.finalize(**settings)
+        if not (self.output_directory / SCENARIO_DIRECTORY_NAME).exists():
+            self.finalize(**settings)
         return check_run(self.output_directory)
+
+    def count_violations(self):
+        """Count by kind, without `message_stalled`: most histories serve only the tested reader."""
+        counts = self.check().summary["safety_violation_counts"]
+        return {kind: count for kind, count in counts.items() if kind != "message_stalled"}
+
+    def list_broken_promises(self):
+        """Return the kinds of violation by verdict key. The exit status must agree."""
+        result = self.check()
+        verdicts = result.summary["promises"]
+        keys = [key for key, verdict in verdicts.items() if verdict["outcome"] == "broken"]
+        assert result.exit_status == bool(keys)
+        kinds = sorted({each.kind for each in result.violations})
+        return {
+            key: [kind for kind in kinds if kind.replace("_", " ") in verdicts[key]["evidence"]]
+            for key in keys
+        }
 
     def read_details(self, name):
         with (self.output_directory / "details" / f"{name}.csv").open(encoding="utf-8") as file:

@@ -15,15 +15,19 @@ from cellmesh.client.model import (
     MessageState,
     SentMessage,
 )
-from cellmesh.live.cell_mirror import CellMirror
+from cellmesh.live.cell_mirror import CellMirror, read_mirrored_database_id
 from cellmesh.live.cursors import allocate_cursor, read_cursor
 from cellmesh.live.inbox_checkpoint import InboxCheckpoint
+from cellmesh.live.kept_revocations import compute_revocation_records
 from cellmesh.live.legacy_watermark import Watermark, create_watermark, read_watermark
 from cellmesh.live.messages import WriteId
-from cellmesh.protocol.core.node_state import RECORD_FORMAT_KEY
+from cellmesh.live.views import parse_message_id
+from cellmesh.protocol.core.node_state import RECORD_FORMAT_KEY, RECORD_FORMAT_VERSION
+from cellmesh.protocol.core.outbox import RESTORED_KEY
 from cellmesh.protocol.effects import StoreRecord
 from cellmesh.protocol.provisioning import Provisioning
 from cellmesh.storage.conversion import convert_records
+from cellmesh.storage.conversion.dropped_messages import SentText
 from cellmesh.storage.files import PRIVATE_FILE_MODE
 from cellmesh.storage.sqlite import SqliteStore
 from cellmesh.storage.store import InboxEvent, Store
@@ -56,6 +60,18 @@ class _Settings(msgspec.Struct):
 def mark_restored(store_directory: Path) -> None:
     """Make the next boot change `inbox_id`."""
     (store_directory / RESTORED_MARKER_NAME).touch(PRIVATE_FILE_MODE)
+
+
+def _is_unconfirmed_broadcast(message: SentMessage) -> bool:
+    return message.recipient.startswith("#") and message.confirmation is None
+
+
+def _iterate_sent_texts(records: dict[str, bytes]) -> Iterator[SentText]:
+    for key, value in records.items():
+        if key.startswith(_SENT_PREFIX):
+            sent = msgspec.json.decode(value, type=SentMessage)
+            message_id = parse_message_id(sent.message_id)
+            yield SentText(message_id, sent.recipient, sent.text, sent.state == "delivered")
 
 
 def _is_record_format_1(records: dict[str, bytes]) -> bool:
@@ -103,8 +119,11 @@ class NodeStore(SqliteStore):
         self._verify_contents(self, records, self.settings.inbox_id)
         self._last_allocated_cursor = self.read_newest_cursor()
         is_new = not records
-        if is_new:
-            self.settings.database_id = secrets.token_hex(8)
+        marker_path = self._directory / RESTORED_MARKER_NAME
+        is_restored = marker_path.exists()
+        if is_new:  # A backup from before the first boot is one of the mirror's database too.
+            mirrored_id = read_mirrored_database_id(self._directory) if is_restored else ""
+            self.settings.database_id = mirrored_id or secrets.token_hex(8)
         has_inbox_id = _SETTINGS_KEY in records
         if has_inbox_id and not self.settings.migrated_inbox and _is_record_format_1(records):
             self.settings.migrated_inbox = (self.settings.inbox_id, self.get_inbox_size())
@@ -113,15 +132,23 @@ class NodeStore(SqliteStore):
             self._directory, self.settings.database_id, records, self.settings.manual_cells
         )
         recovered_records = self._cell_mirror.recover_records()
+        is_old_copy = is_restored or bool(self._cell_mirror.recovered_cells)
+        if self._provisioning:
+            if is_old_copy:
+                recovered_records[RESTORED_KEY] = msgspec.msgpack.encode(True)
+            public_key = self._provisioning.network.administrator_public_key
+            recovered_records |= compute_revocation_records(
+                self._directory.parent.parent, public_key, records
+            )
+        if is_new and recovered_records:
+            recovered_records[RECORD_FORMAT_KEY] = msgspec.msgpack.encode(RECORD_FORMAT_VERSION)
         self.write([StoreRecord(*item) for item in recovered_records.items()])
         records |= recovered_records
         self.settings.manual_cells = set(self._cell_mirror.manual_cells)
         write_id = records.get(_LAST_WRITE_ID_KEY, b"[-1, 0]")
         self.last_write_id = msgspec.json.decode(write_id, type=WriteId)
         self.client_status_time_us = int(records.get(_CLIENT_STATUS_TIME_KEY, -1))
-        marker_path = self._directory / RESTORED_MARKER_NAME
-        is_restored = marker_path.exists()
-        if is_restored or self._cell_mirror.recovered_cells:
+        if is_old_copy:
             # The backup may lack the end of its last boot.
             self.settings.boot_ids = self.settings.boot_ids[:-1]
         boot_ids = (*self.settings.boot_ids, secrets.token_hex(4))
@@ -177,6 +204,14 @@ class NodeStore(SqliteStore):
 
     def read_newest_cursor(self) -> int:
         return read_cursor(self, self.get_inbox_size())
+
+    def has_issued_ordinal(self, ordinal: int) -> bool:
+        """Return whether this disk, and no replaced one, has issued `ordinal` as a cursor."""
+        settings = self.settings
+        return ordinal == 0 or (
+            settings.max_reused_cursor < ordinal <= (settings.max_sequential_cursor or 0)
+            and (settings.restored_cursor is None or ordinal <= settings.restored_cursor)
+        )
 
     def get_recovered_cells(self) -> tuple[str, ...]:
         return tuple(self._cell_mirror.recovered_cells)
@@ -249,13 +284,13 @@ class NodeStore(SqliteStore):
         return True
 
     def expire_message(self, message_id: str) -> bool:
-        """Return whether the message changed. It expires if it awaits a delivery."""
+        """Return whether the message changed. It expires if it is pending or awaits a delivery."""
         message = self.sent_messages.get(message_id)
         if (
             message is None
             or message.is_expired
             or message.state == "delivered"
-            or (message.recipient.startswith("#") and message.confirmation is None)
+            or (message.state == "acknowledged" and _is_unconfirmed_broadcast(message))
         ):
             return False
         self._write_sent_message(msgspec.structs.replace(message, is_expired=True))
@@ -284,7 +319,8 @@ class NodeStore(SqliteStore):
         if self._provisioning is None:
             return records
         old = {key: value for key, value in records.items() if not key.startswith(_API_PREFIX)}
-        new = convert_records(old, self._iterate_inbox_events(), self._provisioning)
+        sent_texts = _iterate_sent_texts(records)
+        new = convert_records(old, self._iterate_inbox_events(), self._provisioning, sent_texts)
         changed_keys = {key for key, _ in old.items() ^ new.items()}
         self.write([StoreRecord(key, new.get(key)) for key in sorted(changed_keys)])
         return {key: value for key, value in records.items() if key not in old} | dict(new)

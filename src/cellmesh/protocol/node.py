@@ -18,7 +18,6 @@ from cellmesh.protocol.values import (
     CellCopy,
     MessageId,
     WriteRefusedError,
-    pack_emergency,
     pack_telemetry,
     validate_position,
     validate_telemetry,
@@ -76,7 +75,7 @@ class CellNode:
         self.rejected_frame_count += not is_accepted
         # A new clock moves all slots. A refused frame can bring a network key, or call for one.
         has_key_change = (
-            self._context.needs_sync() or self._gossip.key_request_us < self.next_deadline_us
+            self._context.needs_sync() or self._gossip.key_frame_us < self.next_deadline_us
         )
         if not (is_accepted or self._clock.offset_us != offset_us or has_key_change):
             return False
@@ -103,10 +102,12 @@ class CellNode:
         validate_text("display name", text, MAX_DISPLAY_NAME_SIZE_BYTES)
         return self._write_cell(now_us, IDENTITY, text)
 
-    def write_emergency(self, now_us: int, text: str | None) -> CellCopy:
+    def write_emergency(
+        self, now_us: int, text: str | None, call_id: str | None = None
+    ) -> CellCopy:
         validate_text("emergency text", text or "", MAX_EMERGENCY_SIZE_BYTES)
         self._begin_write(now_us)
-        copy = self._state.write_emergency(pack_emergency(text), now_us)
+        copy = self._state.write_emergency(text, now_us, call_id)
         self.next_deadline_us = self._plan_timer(now_us + 1)
         return copy
 
@@ -133,8 +134,12 @@ class CellNode:
         self.next_deadline_us = self._plan_timer(now_us + 1)
         return entry
 
+    def validate_signer(self, now_us: int, administrator_key: bytes) -> None:
+        self._begin_write(now_us)
+        self._state.roster.validate_signer(administrator_key)
+
     def view_roster(self, now_us: int) -> RosterView:
-        return self._state.roster.view_entries(now_us)
+        return self._state.roster.view_entries(self._state.first_contact_us, now_us)
 
     def begin_shutdown(self, now_us: int) -> None:
         self._now_us = now_us

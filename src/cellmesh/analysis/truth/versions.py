@@ -4,7 +4,13 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from cellmesh.analysis.history.reading import EVENT_TYPES, NULL, History
-from cellmesh.analysis.history.schema import BASIC_KIND_NAMES, CELL_KIND_NAMES, EventType
+from cellmesh.analysis.history.schema import (
+    ACTIVE_EMERGENCY_PREFIXES,
+    BASIC_KIND_NAMES,
+    CELL_KIND_NAMES,
+    EMERGENCY,
+    EventType,
+)
 from cellmesh.analysis.intervals import NEVER_US, Floats, Integers
 
 KIND_COUNT = max(CELL_KIND_NAMES) + 1
@@ -121,6 +127,11 @@ class VersionIndex:
         self.next_ranks[ranks[np.flatnonzero(is_repeated) - 1]] = ranks[is_repeated]
         self.repeated_us: Integers = self.stored_us[self.next_ranks]
         self.write_ranks = self._find_write_ranks()
+        self.is_call = columns["kind"] == EMERGENCY  # By version id: an active emergency.
+        self.is_call[self.is_call] = [
+            str(text).startswith(ACTIVE_EMERGENCY_PREFIXES)
+            for text in columns["text"][self.is_call]
+        ]
 
     def _find_write_ranks(self) -> Integers:
         write_ranks = np.arange(len(self.cells))

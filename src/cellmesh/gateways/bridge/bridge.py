@@ -1,7 +1,6 @@
 """The node's side of a gateway to a server."""
 
 import contextlib
-import fcntl
 import hashlib
 from collections.abc import Iterator
 
@@ -18,8 +17,8 @@ from cellmesh.gateways.bridge.store import BridgeStore
 from cellmesh.gateways.bridge.writer import NodeWriter
 from cellmesh.gateways.follower import NodeLocator
 from cellmesh.gateways.place_log import PlaceLog
+from cellmesh.gateways.process_lock import lock_gateway
 from cellmesh.scenario.names import get_lookup_key
-from cellmesh.storage.files import create_private_directory
 
 RECONNECT_INTERVAL_S = 1.0
 SERVER_TIMEOUT_S = 30.0
@@ -53,11 +52,13 @@ class Bridge:
         self.feed.confirm_items(items)
         self.save_state()
 
-    def dismiss_last_known(self, name: str, version: Version | None = None) -> None:
-        """Dismiss the emergency of the radio `name`, or else the last known places of that name.
+    def dismiss_last_known(
+        self, name: str, version: Version | None = None, call_id: str | None = None
+    ) -> None:
+        """Dismiss the calls of the radio `name`, or else the last known places of that name.
 
-        Only what the client can have seen is dismissed: `version`, or by default what the server
-        has confirmed. Raise `InputError` if there is none, or if the node vouches for it.
+        Only what the client can have seen is dismissed: `call_id` or `version`, or by default what
+        the server has confirmed. Raise `InputError` if there is none, or its owner is in contact.
         """
         lookup_key = get_lookup_key(name)
         with self.feed.lock:
@@ -66,8 +67,9 @@ class Bridge:
                 for each in self.feed.list_items(Alert)
                 if each.is_set and get_lookup_key(each.name) == lookup_key
             ]
-            if any(isinstance(each, Alert) and not each.is_last_known for each in items):
-                raise InputError(f"{name} is in contact, so only it can clear that")
+            alerts = [each for each in items if isinstance(each, Alert)]
+            if alerts and all(each.is_in_contact for each in alerts):
+                raise InputError(f"{alerts[0].name} is in contact, so only it can clear that")
             items = items or [
                 each
                 for each in self.feed.list_items(Marker)
@@ -77,10 +79,14 @@ class Bridge:
             ]
             if not items:
                 raise InputError(f"{name[:80]!r} names no emergency and no last known place")
+            if call_id is not None:
+                items = [each for each in alerts if each.call_id == call_id]
+            elif version:
+                items = [each for each in items if each.version == version]
+            else:
+                items = [each for each in items if self.feed.is_shown(each)]
             named_items = [
-                each
-                for each in items
-                if (each.version == version if version else self.feed.is_shown(each))
+                each for each in items if not (isinstance(each, Alert) and each.is_in_contact)
             ]
             if not named_items:
                 raise InputError(f"{name[:80]!r} has changed since the request was made")
@@ -95,17 +101,7 @@ class Bridge:
 @contextlib.contextmanager
 def open_bridge(locator: NodeLocator, kind: str) -> Iterator[Bridge]:
     """Raise `InputError` if the node already has a gateway of this `kind`."""
-    lock_path = locator.get_state_path(kind, "lock")
-    with contextlib.ExitStack() as stack:
-        try:
-            create_private_directory(lock_path.parent)
-            fcntl.flock(stack.enter_context(lock_path.open("ab")), fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise InputError(
-                f"`cellmesh gateway {kind}` is already running for node {locator.node_name!r}"
-            ) from None
-        except OSError as error:
-            raise InputError(f"cannot lock {lock_path}: {error.strerror}") from error
+    with lock_gateway(locator, kind), contextlib.ExitStack() as stack:
         bridge = Bridge(locator, kind)
         stack.callback(bridge.save_state)
         stack.callback(bridge.reader.stop)

@@ -26,6 +26,7 @@ logger = logging.getLogger(__name__)
 class Dismissal(msgspec.Struct, forbid_unknown_fields=True):
     name: str
     version: Version | None = None
+    call_id: str | None = None
 
 
 class RequestReceiver:
@@ -109,7 +110,7 @@ class RequestReceiver:
             return
         try:
             dismissal = _parse_dismissal(publication.payload)
-            self._bridge.dismiss_last_known(dismissal.name, dismissal.version)
+            self._bridge.dismiss_last_known(dismissal.name, dismissal.version, dismissal.call_id)
         except InputError as error:
             logger.warning("Refused a dismissal: %s", error)
 
@@ -128,9 +129,11 @@ def _parse_request(client_request_id: str, payload: bytes) -> Request:
 
 
 def _parse_dismissal(payload: bytes) -> Dismissal:
-    if not payload.startswith(b"{"):
-        return Dismissal(payload.decode(errors="replace"))
     try:
-        return msgspec.json.decode(payload, type=Dismissal)
-    except (ValueError, msgspec.DecodeError) as error:
+        if payload.startswith(b"{"):
+            return msgspec.json.decode(payload, type=Dismissal)
+    except msgspec.ValidationError as error:
         raise InputError(f"invalid request: {error}") from error
+    except (ValueError, msgspec.DecodeError):
+        pass  # A name may start with a brace.
+    return Dismissal(payload.decode(errors="replace"))

@@ -16,21 +16,25 @@ sets of `confirmed`.
 
 import math
 from collections.abc import Iterable, Sequence
-from typing import Any
+from typing import Any, cast
 
-from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
+from cellmesh.protocol.core.attachments import list_message_attachments
+from cellmesh.protocol.core.call_log import CallLogs
 from cellmesh.protocol.core.clock import WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.columns import iterate_column
 from cellmesh.protocol.core.confirmations import ConfirmedSets
 from cellmesh.protocol.core.directory import BodyCodec, Directory
+from cellmesh.protocol.core.ends import find_last_end
 from cellmesh.protocol.core.gaps import GapPolicy, MissingMessages
 from cellmesh.protocol.core.grid import get_cell_size_m, is_within_tolerance, quantize_position
 from cellmesh.protocol.core.inbox import Inbox
 from cellmesh.protocol.core.outbox import Outbox
-from cellmesh.protocol.core.overwrites import list_overwrite_receipts
+from cellmesh.protocol.core.overwrites import list_cell_receipts
 from cellmesh.protocol.core.owner import Owner
 from cellmesh.protocol.core.presence import Presence, view_cell
 from cellmesh.protocol.core.records import (
+    CALL_LOG,
     CLIENT_KINDS,
     EMERGENCY,
     END,
@@ -49,19 +53,20 @@ from cellmesh.protocol.core.records import (
     Record,
     create_copy,
     is_newer_cell,
+    is_urgent,
 )
 from cellmesh.protocol.core.roster import Roster
-from cellmesh.protocol.core.rows import Form, Row
+from cellmesh.protocol.core.rows import TICK_US, Form, Row
 from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.core.urgency import UrgentLimit
 from cellmesh.protocol.effects import SessionStarted
 from cellmesh.protocol.interface import ConfirmationView, OwnerState, OwnerView, WriteState
-from cellmesh.protocol.provisioning import Member, NodeKind
+from cellmesh.protocol.provisioning import Member
 from cellmesh.protocol.roster_interface import RosterChange, RosterEntry
 from cellmesh.protocol.values import CellCopy, MessageId
 
 RECORD_FORMAT_KEY = "format"
-RECORD_FORMAT_VERSION = 7
+RECORD_FORMAT_VERSION = 8
 PENDING_RECEIPTS_KEY = "pending-receipts"
 BOOT_COUNT_KEY = "boot-count"
 MIN_SITE_MOVE = 2  # In units of a site. Noise moves a rounded point by less.
@@ -81,6 +86,7 @@ class NodeState:
         self.store = store = RecordStore(context)
         self.directory = directory = Directory(context)
         self._owner = Owner(context, clock, store, self._publish_record)
+        self._calls = CallLogs(context, store)
         for cell in iterate_column(store.cells[MEMBER]):
             directory.add_member(cell)
         self.roster = Roster(context, clock, store, directory, catch_up_us)
@@ -100,7 +106,7 @@ class NodeState:
         }
         self._copied_messages: dict[Key, Message] = {}  # Held elsewhere, and not yet reported so.
         self._boot_ids: dict[int, int] = {}  # Of the neighbours.
-        self._contact_us = DISTANT_PAST_US
+        self._contact_us, self.first_contact_us = DISTANT_PAST_US, NEVER_US
         self.unacknowledged: dict[Key, Record] = {}  # Made here; no other holder is known.
         if context.address not in context.network.roster and not self._owner.get_cell(MEMBER):
             member = context.member
@@ -125,11 +131,16 @@ class NodeState:
         return self._owner.has_lost_disk
 
     @property
+    def has_pending_call(self) -> bool:
+        """Whether an own call for help is not acknowledged. A walk-in's waits for its identity."""
+        records = (self.unacknowledged, self._copied_messages, self._owner.copied_cells)
+        return any(is_urgent(record) for each in records for record in each.values())
+
+    @property
     def next_review_us(self) -> int:
         return min(
             self.presence.next_review_us,
             self._gaps.next_review_us,
-            *self._owner.withheld_until_us.values(),
         )
 
     def is_live(self, address: int) -> bool:
@@ -151,14 +162,21 @@ class NodeState:
             self._update_unacknowledged()
         return create_copy(self._context.network, cell)
 
-    def write_emergency(self, value: str, now_us: int) -> CellCopy:
-        """Clearing one is never refused, and neither is a write that changes nothing."""
-        held = self._owner.get_cell(EMERGENCY)
-        is_kept = held and held.value == value and self._owner.can_keep_version(EMERGENCY, now_us)
-        if value and not is_kept:
-            self._emergency_limit.validate_call((value,), now_us)
-            self._emergency_limit.spend_token((value,), now_us)
-        return self.write_cell(EMERGENCY, value, now_us)
+    def write_emergency(
+        self, text: str | None, now_us: int, call_id: str | None = None
+    ) -> CellCopy:
+        """Raise a new call. A `text` of None clears the call of `call_id`, or else every call."""
+        if text is None:
+            value = self._calls.create_clear_value(call_id)
+        else:
+            self._emergency_limit.validate_call((text,), now_us)
+            self._emergency_limit.spend_token((text,), now_us)
+            value = self._calls.create_call_value(text)
+        old = self._owner.get_cell(EMERGENCY)
+        copy = self.write_cell(EMERGENCY, value, now_us)
+        self._calls.note_own_write(old, call_id is None, now_us)
+        self._update_unacknowledged()
+        return copy
 
     def send_message(
         self,
@@ -186,9 +204,7 @@ class NodeState:
 
     def change_roster(self, change: RosterChange, now_us: int) -> RosterEntry:
         self._merge_signed_cell(self.roster.sign_change(change, now_us), now_us, now_us, True)
-        address = change.address
-        unknown = Member(address, self.directory.get_name(address), NodeKind.HANDHELD, (), b"")
-        return self.roster.view_entry(self.directory.get_member(address) or unknown)
+        return self.roster.view_entry(change.address)
 
     def end_session(self, now_us: int) -> None:
         self._owner.end_session(now_us)
@@ -215,6 +231,9 @@ class NodeState:
         return self.confirmed.view_message(message, has_receipt)
 
     def view_owner(self, member: Member, now_us: int) -> OwnerView:
+        return self._calls.add_calls(self._view_cells(member, now_us))
+
+    def _view_cells(self, member: Member, now_us: int) -> OwnerView:
         context = self._context
         if member.address != context.address:
             is_isolated = now_us > max(0, self._contact_us) + self.presence.catch_up_us
@@ -223,9 +242,8 @@ class NodeState:
             kind: view_cell(context, self.store, context.address, kind, now_us)
             for kind in self.store.list_client_kinds(context.address)
         }
-        withheld = self._owner.withheld_until_us
-        cells = {kind: view for kind, view in views.items() if view and kind not in withheld}
-        last_known = {kind: view for kind, view in views.items() if view and kind in withheld}
+        cells = {k: view for k, view in views.items() if view and self._owner.is_readable(k)}
+        last_known = {kind: view for kind, view in views.items() if view and kind not in cells}
         name = self.directory.get_roster_name(context.address)
         return OwnerView(
             member,
@@ -240,7 +258,14 @@ class NodeState:
     def review_timeouts(self, now_us: int) -> None:
         """Call this at `next_review_us`."""
         self.presence.review_owners(now_us)
-        self._owner.release_cells(now_us)
+        # A radio's first fix, which is due within a tick, cancels the notice at no cost.
+        if (
+            now_us > TICK_US
+            and not self.is_ended
+            and find_last_end(self.store, self._context.address)
+        ):
+            self._owner.write_cell(END, None, now_us)
+            self._update_unacknowledged()
         self._gaps.review_holes(self._contact_us, now_us)
         if (links := self._outbox.list_unreported_links()) and not self._may_lack_walk_in(now_us):
             self._outbox.report_unknown_recipients(links)
@@ -249,24 +274,29 @@ class NodeState:
         """Take another node's clock, or None if none is heard; return the size of the jump."""
         clock, was_set = self.clock, self.clock.is_set
         jump_us = clock.advance_to(clock.choose_time(mesh_us, now_us), now_us)
+        if not was_set and (mesh_us is not None or clock.boot_wall_us is not None):
+            self.presence.note_downtime(jump_us)
         if not was_set or jump_us > WALL_MARGIN_US:
             self.presence.jumped_us = now_us if was_set else DISTANT_PAST_US
             self.presence.lagging_offset_us = clock.offset_us - jump_us
             self._owner.note_clock(was_set)
             self._outbox.note_clock(now_us)
+            if (loss_stamp := self._outbox.take_restore_bound(now_us)) is not None:
+                self._owner.report_loss(loss_stamp, now_us)
             self._update_unacknowledged()
         return jump_us
 
     def note_contact(self, sender: int, boot_id: int, sent_us: int, now_us: int) -> None:
         """Take an accepted frame."""
         if self._contact_us == DISTANT_PAST_US:
+            self.first_contact_us = now_us
             self._owner.note_contact()
-            self.presence.first_contact_us = now_us
             for receipt in list(self._pending_receipts.values()):
                 if receipt.owner == self._context.address:  # Older ones would outrank a low stamp.
                     stamp = self.clock.compute_stamp(now_us, SECOND_MS)
                     self._publish_record(receipt._replace(stamp=stamp))
         self._contact_us = now_us
+        self.presence.note_contact(now_us)
         if self._boot_ids.get(sender) != boot_id:
             self._boot_ids[sender], self.presence.returned_us[sender] = boot_id, now_us
         self.presence.note_alive((sender,), sent_us, now_us)
@@ -280,8 +310,8 @@ class NodeState:
         for row in rows:
             if row.address == own_address:
                 for cell in filter(None, (row.position, row.telemetry)):
-                    self._owner.merge_cell(cell, now_us)
-                if self.is_ended:
+                    self._merge_own_cell(cell, now_us)
+                if self.is_ended or self.has_lost_disk:
                     self._update_unacknowledged()
         return self.presence.merge_rows(rows, now_us)
 
@@ -290,6 +320,8 @@ class NodeState:
         old = self.store.get_record(record.key)
         if isinstance(record, Cell):
             self._merge_cell(record, created_us, now_us)
+            if record.kind == EMERGENCY:
+                self._calls.note_versions(cast(Cell | None, old), record, now_us)
         elif isinstance(record, Message):
             self._merge_message(record, created_us, now_us)
         else:
@@ -320,6 +352,8 @@ class NodeState:
             self.roster.acknowledge_cell(record)
         elif record.owner != self._context.address:
             return
+        elif isinstance(record, Cell) and record.kind == CALL_LOG:
+            self._calls.acknowledge_log(record)
         elif isinstance(record, Cell):
             self._owner.acknowledge_cell(record)
         elif record.body is not None and record == self.unacknowledged.get(record.key):
@@ -344,20 +378,18 @@ class NodeState:
         return self.presence.disowned_cells
 
     def list_attachments(self, record: Record) -> tuple[Record, ...]:
-        """Return what a node must get together with `record`, and merge before it.
-
-        A reader's first message of a boot may overtake those of a lost disk without a sign of it.
-        """
+        """Return what a node must get together with `record`, and merge before it."""
         if isinstance(record, Cell):
-            return list_overwrite_receipts(self.store, record.owner, record.kind)
-        if isinstance(record, Receipt) or record.session_id in dict(record.links):
-            return ()
-        notice = self.store.cells[FORK][record.owner] or self.store.cells[LOSS][record.owner]
-        return (notice,) if notice is not None and min(notice.stamp, record.stamp) >= 0 else ()
+            return list_cell_receipts(self.store, record)
+        return () if isinstance(record, Receipt) else list_message_attachments(self.store, record)
 
     def list_missing_messages(self, sender: int, needs_all: bool) -> list[MissingMessages]:
         """Return what the messages for this node wait for; with `needs_all`, any message."""
         return self._gaps.list_missing_messages(sender, needs_all)
+
+    def has_blocked_call(self, sender: int) -> bool:
+        """Return whether an urgent message for this node waits for earlier ones of `sender`."""
+        return self._inbox.has_blocked_call(sender)
 
     def get_row(self, address: int, form: Form, now_us: int) -> Row:
         """Return the held row in `form`, or in the fullest form that is held."""
@@ -398,8 +430,10 @@ class NodeState:
         owner, kind = cell[:2]
         if kind in SIGNED_KINDS:
             self._merge_signed_cell(cell, created_us, now_us, False)
+        elif kind == CALL_LOG:
+            self._calls.merge_log(cell, created_us, now_us)
         elif owner == self._context.address and kind != FORK:
-            self._owner.merge_cell(cell, now_us)
+            self._merge_own_cell(cell, now_us)
         elif kind in CLIENT_KINDS or kind == END:
             self.presence.merge_cell(cell, created_us, now_us)
         elif is_newer_cell(cell, self.store.cells[kind][owner]):
@@ -409,12 +443,32 @@ class NodeState:
                 self._inbox.note_fork(cell)
             elif kind == MEMBER and not self.directory.is_on_roster(owner):
                 is_first = self.directory.get_member(owner) is None
+                self.presence.note_alive((owner,), created_us, now_us)
                 self.directory.add_member(cell)
                 self.presence.note_member(owner, is_first, now_us)
-                self.presence.note_alive((owner,), created_us, now_us)
                 self._outbox.seal_waiting_messages()
                 self._update_unacknowledged()
+                self.confirmed.note_walk_in()
                 self._inbox.advance_cursor(owner, now_us)
+
+    def _merge_own_cell(self, cell: Cell, now_us: int) -> None:
+        """A disk that lacks a cell may lack messages. Converted stamps differ between holders."""
+        held, loss = self._owner.get_cell(cell.kind), self._owner.get_cell(LOSS)
+        self._owner.merge_cell(cell, now_us)
+        if cell.stamp < 0 or not is_newer_cell(cell, held):
+            return
+        if self._report_loss(loss, cell.stamp, now_us) and (
+            sent := self._outbox.find_send_since(cell.stamp)
+        ):
+            self._publish_record(Cell(sent.owner, FORK, sent.stamp, sent.session_id))
+
+    def _report_loss(self, loss: Cell | None, recovered_stamp: int, now_us: int) -> bool:
+        """Write the loss cell and return True, unless the earlier `loss` covers that stamp."""
+        if is_new := loss is None or loss.stamp < recovered_stamp:
+            self._owner.has_lost_disk = True
+            bound = self._outbox.compute_loss_bound(recovered_stamp, now_us)
+            self._owner.report_loss(bound, now_us)
+        return is_new
 
     def _merge_signed_cell(
         self, cell: Cell, created_us: int, now_us: int, is_written_here: bool
@@ -445,14 +499,14 @@ class NodeState:
             is_lost = self._outbox.merge_message(message, now_us)
             if is_lost and (sent := self._outbox.find_unrelated_send(message)):
                 self._publish_record(Cell(sender, FORK, sent.stamp, sent.session_id))
-            if is_lost and (loss is None or loss.stamp < message.stamp):
-                self._owner.has_lost_disk = True
-                self._owner.report_loss(self._outbox.compute_loss_bound(message, now_us), now_us)
             if is_lost:
+                self._report_loss(loss, message.stamp, now_us)
                 self._report_evictions(now_us)
             return
         self.presence.note_alive((sender,), sent_us, now_us)
-        if (is_below_ring := store.is_below_ring(message)) and not store.may_retain(message):
+        is_below_ring = store.is_below_ring(message)
+        if is_below_ring and not (store.may_retain(message) or self._inbox.can_deliver(message)):
+            self._inbox.note_superseded_message(message)
             return
         merged = store.add_message(message)
         store.note_created(message, sent_us)
@@ -487,6 +541,7 @@ class NodeState:
                 del self._pending_receipts[key]  # Another node has sent a later one.
         records: list[Record] = [
             *self._owner.list_pending_cells(),
+            *self._calls.list_pending_cells(),
             *self.roster.list_pending_cells(),
             *self._outbox.list_pending_messages(),
             *self._pending_receipts.values(),

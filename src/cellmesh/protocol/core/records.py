@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from cellmesh.protocol.calls import is_active_call
 from cellmesh.protocol.core.grid import get_coordinates
 from cellmesh.protocol.provisioning import Network
 from cellmesh.protocol.sharing import share_results
@@ -27,7 +28,9 @@ IDENTITY, POSITION, TELEMETRY, STATUS, EMERGENCY = BASIC_KINDS = tuple(map(int, 
 CLIENT_KINDS = frozenset((*BASIC_KINDS, *PLACE_KINDS))
 ROW_KINDS = (POSITION, TELEMETRY)
 TEXT_KINDS = (IDENTITY, STATUS, EMERGENCY)  # An owner's places count as text cells too.
-END = 5  # A clean shutdown: (position, telemetry, text hash), each cell as (stamp, value) or None.
+# A clean shutdown: (position, telemetry, text hash), each cell as (stamp, value) or None. True
+# precedes the hash if the stamps give the cells' ages. The value None cancels the shutdown.
+END = 5
 MEMBER = 6  # A walk-in's identity: (name, kind, channels, public key).
 SITE = 7  # Where a repeater stands, in units of `SITE_UNIT_M`.
 FORK = 8  # Any node writes it: the session, and the stamp, of a message that revealed a lost disk.
@@ -36,7 +39,8 @@ LOSS = 9  # The owner may lack its own messages up to this stamp. It has no valu
 ROSTER = 10  # (names, channels, (name, kind, public key) unless it is on the provisioned roster)
 REVOCATION = 11  # (revoked addresses, seconds until the next network key, its encrypted secret)
 SIGNED_KINDS = (ROSTER, REVOCATION)
-KIND_COUNT = 12
+CALL_LOG = 12  # Any node writes it: the calls that have left the emergency cell. See `call_log.py`.
+KIND_COUNT = 13
 
 SESSION_ID_BITS = 32
 CHAIN_ID_BITS = 12
@@ -147,12 +151,12 @@ Record = Cell | Message | Receipt
 def is_urgent(record: Record) -> bool:
     """Return whether `record` is a call for help. Its author has bounded their rate."""
     if isinstance(record, Cell):
-        return record.kind == EMERGENCY and bool(record.value)
+        return record.kind == EMERGENCY and is_active_call(record.value)
     return isinstance(record, Message) and record.is_urgent
 
 
 def is_end(record: Record) -> bool:
-    return isinstance(record, Cell) and record.kind == END
+    return isinstance(record, Cell) and record.kind == END and record.value is not None
 
 
 def freeze_value(value: Any) -> Any:
@@ -181,6 +185,10 @@ def list_last_cells(end: Cell) -> list[Cell | None]:
     """Return the position and the telemetry that `end` carries."""
     pairs = zip(ROW_KINDS, end.value, strict=False)
     return [fields and Cell(end.owner, kind, *fields) for kind, fields in pairs]
+
+
+def has_dated_cells(end: Cell) -> bool:
+    return len(end.value) > len(ROW_KINDS) + 1
 
 
 def get_chain_id(session_id: int) -> int:

@@ -1,7 +1,7 @@
 """Conversion of rings, receipts, the states of sent messages, and what a reader has delivered."""
 
 from collections import defaultdict
-from collections.abc import Container, Iterable
+from collections.abc import Container, Sequence
 from typing import Any
 
 from cellmesh.protocol.core.inbox import CURSOR_KEY_PREFIX, MAX_CURSOR_LIST_SIZE, Cursor, Gap
@@ -9,27 +9,37 @@ from cellmesh.protocol.core.node_state import PENDING_RECEIPTS_KEY
 from cellmesh.protocol.core.outbox import CHAIN_KEY, SENT_KEY_PREFIX, Chain, SentMessage
 from cellmesh.protocol.core.owner import OWN_KEY_PREFIX
 from cellmesh.protocol.core.recipients import map_recipient_names
-from cellmesh.protocol.core.records import LOSS, Link, Message, Receipt
-from cellmesh.protocol.core.store import MESSAGE_KEY_PREFIX, RECEIPT_KEY_PREFIX
-from cellmesh.protocol.effects import MessageDelivered
+from cellmesh.protocol.core.records import (
+    CONVERTED_STAMP_OFFSET,
+    LOSS,
+    MEMBER,
+    Cell,
+    Link,
+    Message,
+    Receipt,
+)
+from cellmesh.protocol.core.store import (
+    CELL_KEY_PREFIX,
+    MESSAGE_KEY_PREFIX,
+    RECEIPT_KEY_PREFIX,
+    RETAINED_KEY_PREFIX,
+)
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.provisioning import NodeKind, Provisioning
 from cellmesh.protocol.values import RING_SIZE, MessageId
 from cellmesh.storage.conversion.cells import create_own_cell
 from cellmesh.storage.conversion.old_records import OldRecords, RecipientLink, SenderState
 from cellmesh.storage.conversion.ring import RingConverter, read_rings
-from cellmesh.storage.store import InboxEvent
 
 
 def convert_mail(
-    old: OldRecords, version: int, inbox: Iterable[InboxEvent], provisioning: Provisioning
+    old: OldRecords, version: int, inbox_ids: Sequence[MessageId], provisioning: Provisioning
 ) -> dict[str, Any]:
     member, values = provisioning.member, dict[str, Any]()
     recipients = map_recipient_names(provisioning.network, member)
     delivered_links = defaultdict[int, dict[Link, None]](dict)  # By sender, oldest first.
-    for event in inbox:
-        if isinstance(event, MessageDelivered):
-            delivered_links[event.message_id.sender][event.message_id[1:]] = None
+    for message_id in inbox_ids:
+        delivered_links[message_id.sender][message_id[1:]] = None
     receipt_ids = {key for _, key in old.list_values("entries/receipt/", tuple[int, MessageId])}
     pending_receipts = []
     for sender, old_ring in read_rings(old).items():
@@ -46,26 +56,42 @@ def convert_mail(
                 and each.link not in delivered
             )
         ]
-        values |= {_format_key(MESSAGE_KEY_PREFIX, each): each for each in messages}
+        values |= {format_key(MESSAGE_KEY_PREFIX, each): each for each in messages}
+        retained = _list_retained_messages(ring.messages, messages)
+        values |= {format_key(RETAINED_KEY_PREFIX, each): each for each in retained}
         receipts = [_create_receipt(ring, each) for each in ring.messages if each.id in receipt_ids]
         # Other holders of a receipt drop it if they lack the message, which names the recipient.
         own_receipts = _list_own_receipts(ring, delivered, member.address)[-RING_SIZE:]
         pending_receipts += own_receipts
         held_receipts = {each.key: each for each in (*receipts, *own_receipts)}
         kept_receipts = sorted(held_receipts.values(), key=lambda each: each.rank)[-RING_SIZE:]
-        values |= {_format_key(RECEIPT_KEY_PREFIX, each): each for each in kept_receipts}
+        values |= {format_key(RECEIPT_KEY_PREFIX, each): each for each in kept_receipts}
         if sender == member.address:
             states |= {each[1:3]: WriteState.DELIVERED for each in receipts if each[1:3] in states}
             values |= _convert_outbox(ring, messages, states)
         else:
+            if public_key := max((each.public_key for each in old_ring.messages), default=b""):
+                values[f"{CELL_KEY_PREFIX}{sender}/{MEMBER}"] = _create_identity(sender, public_key)
             is_repeater = member.kind is NodeKind.REPEATER
             cursor = _create_cursor(ring, old_ring.state, list(delivered), is_repeater)
             values[f"{CURSOR_KEY_PREFIX}{sender}"] = cursor
     return values | {PENDING_RECEIPTS_KEY: pending_receipts}
 
 
-def _format_key(prefix: str, record: Message | Receipt) -> str:
+def format_key(prefix: str, record: Message | Receipt) -> str:
     return f"{prefix}{record.owner}/{record.session_id}/{record.number}"
+
+
+def _create_identity(address: int, public_key: bytes) -> Cell:
+    """It makes a walk-in's direct messages readable. The walk-in's own identity outranks it."""
+    identity = (f"address-{address}", NodeKind.HANDHELD.value, (), public_key)
+    return Cell(address, MEMBER, -CONVERTED_STAMP_OFFSET - 1, identity)
+
+
+def _list_retained_messages(messages: list[Message], kept: list[Message]) -> list[Message]:
+    """Return those of `messages`, which ascend, that are the last to a recipient and not `kept`."""
+    last_messages = {(each.recipient, each.chain_id): each for each in messages}
+    return [each for each in last_messages.values() if each not in kept]
 
 
 def _create_receipt(ring: RingConverter, message: Message) -> Receipt:
@@ -131,10 +157,7 @@ def _create_cursor(
 ) -> Cursor:
     """All that precedes the old cursors is a gap, so a message is late unless the inbox has it."""
     passed_links = [link for link in state.cursors.items() if link[1]]  # Oldest first.
-    cursor = Cursor(
-        dict(passed_links[-MAX_CURSOR_LIST_SIZE:]),
-        delivered_links=delivered_links[-MAX_CURSOR_LIST_SIZE:],
-    )
+    cursor = Cursor(dict(passed_links[-MAX_CURSOR_LIST_SIZE:]))
     if not (state.has_reset or state.is_reset_due):
         # Cursors omit the messages to others, which later messages name again.
         passed_ids = set(delivered_links)

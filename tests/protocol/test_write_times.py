@@ -1,0 +1,163 @@
+"""An owner orders the text cells of two disks by its wall clock, whatever the mesh clock did."""
+
+import pytest
+
+from cellmesh.protocol.core.records import STATUS
+from cellmesh.protocol.values import PLACE_KINDS
+
+HOUR_S = 3600
+
+
+class EarlierWriteShownError(Exception):
+    """A reader shows a write that a later one has replaced."""
+
+
+class PlaceLostError(Exception):
+    """No node holds an acknowledged place."""
+
+
+def mark_open_bug(error_type):
+    return pytest.mark.xfail(
+        strict=True, raises=error_type, reason="journal/bug-earlier-write-wins-after-lost-disk.md"
+    )
+
+
+def exchange_statuses(owner, reader):
+    for _ in range(2):
+        owner.timeline.advance(30)
+        owner.receive_all(reader)
+        reader.receive_all(owner)
+    return {node.get_cell(owner, STATUS).value for node in (owner, reader)}
+
+
+def test_status_on_a_paused_mesh_clock_outranks_an_earlier_one(ana, ben, ridge):
+    paused_disk = ridge.take_snapshot()
+    ana.timeline.advance(600)
+    ben.merge_records(ana.write_status("all clear"))
+    ana.timeline.advance(60)
+    ridge.wall_clock_error_s = None
+    ridge.boot(paused_disk)
+    ana.boot({}, is_clock_set=False)
+    ana.synchronize_clocks(ridge)
+    assert ana.write_status("need help").stamp < ben.get_cell(ana, STATUS).stamp
+    assert exchange_statuses(ana.restart(), ben) == {"need help"}
+    assert STATUS in ana.view_owner(ana).cells
+
+
+def test_status_outranks_an_earlier_one_on_a_leading_mesh_clock_after_an_outage(ana, ben):
+    ben.wall_clock_error_s = HOUR_S
+    ana.synchronize_clocks(ben.restart())
+    ben.wall_clock_error_s = 0
+    ana.write_status("all clear")
+    ben.receive_all(ana)
+    ana.timeline.advance(120)
+    ana.wipe().write_status("need help")
+    disks = {node: node.take_snapshot() for node in (ana, ben)}
+    ana.timeline.advance(600)
+    for node, disk in disks.items():
+        node.boot(disk)
+    assert exchange_statuses(ana, ben) == {"need help"}
+
+
+@pytest.mark.parametrize("later_error_s", [0, None])
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_restored_status_of_a_leading_wall_clock_yields_to_its_successor(
+    ana, ben, is_wiped, later_error_s
+):
+    ana.wall_clock_error_s = HOUR_S
+    ana.boot({}, is_clock_set=False)
+    ana.synchronize_clocks(ben)
+    ana.write_status("all clear")
+    snapshot = ana.take_snapshot()
+    ben.receive_all(ana)
+    ana.wall_clock_error_s = later_error_s
+    ana.restart({} if is_wiped else None).receive_all(ben)
+    ana.write_status("need help")
+    ben.receive_all(ana)
+    assert exchange_statuses(ana.restart(snapshot), ben) == {"need help"}
+
+
+def test_status_on_correct_clocks_travels_without_a_receipt(ana, ben):
+    ana.wall_clock_error_s = 4
+    ana.boot({}, is_clock_set=False)
+    ana.synchronize_clocks(ben)
+    ana.timeline.advance(0.9)
+    assert ana.state.list_attachments(ana.write_status("all clear")) == ()
+
+
+def test_owner_does_not_show_a_status_that_it_knows_to_be_overwritten(ana):
+    ana.write_status("all clear")
+    snapshot = ana.take_snapshot()
+    ana.write_status("need help")
+    receipts = ana.list_receipts()
+    ana.restart(snapshot).merge_records(*receipts)
+    assert STATUS in ana.view_owner(ana).last_known
+
+
+def test_owner_does_not_show_an_undated_status_that_has_displaced_another(ana, ben):
+    ben.merge_records(ana.write_status("all clear"))
+    ana.wall_clock_error_s = None
+    ana.wipe().write_status("need help")
+    assert exchange_statuses(ana.restart(), ben) == {"need help"}
+    assert STATUS in ana.restart().view_owner(ana).last_known
+    ana.write_status("need help")
+    assert STATUS in ana.view_owner(ana).cells
+
+
+def check_later_status(owner, reader):
+    """Whichever status wins, the owner must not show the earlier one."""
+    own_cell = owner.view_owner(owner).cells.get(STATUS)
+    assert own_cell is None or own_cell.copy.value == "later"
+    cell = reader.view_owner(owner).cells.get(STATUS)
+    if cell is not None and cell.copy.value != "later":
+        assert cell.copy.value == "earlier"
+        raise EarlierWriteShownError
+
+
+@mark_open_bug(EarlierWriteShownError)
+def test_wiped_reader_does_not_show_a_status_that_its_owner_has_adopted(ana, ben, cho):
+    cho.merge_records(ana.write_status("earlier"))
+    ana.write_status("later")
+    ben.receive_all(ana)
+    ana.wipe().receive_all(cho)
+    exchange_statuses(ana, ben.wipe())
+    check_later_status(ana, ben)
+
+
+@mark_open_bug(EarlierWriteShownError)
+def test_later_status_of_two_lost_disks_wins_although_it_is_only_seconds_later(ana, ben, cho):
+    ana.timeline.advance(60)
+    cho.merge_records(ana.write_status("earlier"))
+    ana.timeline.advance(2)
+    ana.boot({}, is_clock_set=False)
+    ana.write_status("later")
+    ben.receive_all(ana.restart())
+    ana.wipe().receive_all(ben)
+    ana.receive_all(cho)
+    exchange_statuses(ana, ben)
+    check_later_status(ana, ben)
+
+
+@mark_open_bug(EarlierWriteShownError)
+def test_undated_status_yields_to_its_successor_after_its_receipt_has_left_the_ring(ana, ben):
+    ana.wall_clock_error_s = None
+    ana.wipe().write_status("earlier")
+    snapshot = ana.take_snapshot()
+    for _ in range(5):
+        ana.restart().write_status("later")
+        exchange_statuses(ana, ben)
+        ana.context.flush_deferred_records()  # So that the next boot sends no receipt again.
+    exchange_statuses(ana.restart(snapshot), ben)
+    check_later_status(ana, ben)
+
+
+@mark_open_bug(PlaceLostError)
+def test_place_of_a_wiped_owner_does_not_replace_an_unseen_one(ana, ben):
+    for value in ("first place", "second place"):
+        ana.wipe().state.write_cell(PLACE_KINDS[0], value, ana.now_us)
+        ben.receive_all(ana)
+        ana.receive_all(ben)
+    values = {cell.copy.value for cell in ben.view_owner(ana).cells.values()}
+    assert "second place" in values
+    if "first place" not in values:
+        raise PlaceLostError
