@@ -9,7 +9,8 @@ removed.
 rounding boundary, any added or removed node moves it.
 
 **Fix:** `grid_origin` in `scenario.toml` fixes the origin. `Scenario.replace_nodes` sets it when the
-median would move, so it also reaches the stored copy that the checker reads. An alternative takes the
+median would move, so it also reaches the stored copy that the checker reads. `roster add` uses it too.
+An alternative takes the
 first plan's origin. `import`, `generate` and `sites` always write the key, so later edits of `nodes.csv`
 are safe.
 

@@ -8,7 +8,9 @@ from click.testing import CliRunner
 from cellmesh.channel.propagation import Propagation
 from cellmesh.cli.compare import _list_plans
 from cellmesh.cli.main import main
+from cellmesh.client.directory import AddedRadio
 from cellmesh.errors import InputError
+from cellmesh.live.mesh_directory import MeshRequest, create_mesh
 from cellmesh.planning.repeater_links import list_repeater_links
 from cellmesh.planning.sites import add_sites
 from cellmesh.scenario.editing import remove_nodes
@@ -44,6 +46,13 @@ def test_derived_scenarios_and_their_copies_keep_the_links(nodes_path, tmp_path)
         write_scenario(each, tmp_path / str(index))
         for copy in (each, load_written_scenario(tmp_path / str(index))):
             assert compute_backbone_power_mw(copy) == compute_backbone_power_mw(scenario)
+
+
+def test_radio_that_joins_a_live_mesh_keeps_the_links(nodes_path):
+    nodes_path.write_text(REDUCED_NODES_CSV)
+    mesh = create_mesh(MeshRequest(str(nodes_path), None, {}, None))
+    extended = mesh.add_radio(AddedRadio("c", "handheld", 46, 8.06, ("#all",)))
+    assert compute_backbone_power_mw(extended.scenario) == compute_backbone_power_mw(mesh.scenario)
 
 
 def test_edit_of_an_imported_node_list_keeps_the_links(nodes_path, tmp_path):

@@ -79,7 +79,7 @@ class StoredMesh:
         node_keys = derive_node_keys(self.administrator_key, address, node)
         return StoredMesh(
             manifest,
-            replace(self.scenario, nodes=(*self.scenario.nodes, node)),
+            self.scenario.replace_nodes((*self.scenario.nodes, node)),
             MeshKeys(self.keys.network, self.keys.nodes | {address: node_keys}),
         )
 
