@@ -15,6 +15,8 @@ An acknowledgement names the alarms that were on screen, so it cannot cover one 
 
 ## One alarm for each version of the emergency cell
 
+[Call ids](bug-page-merges-calls.md) have replaced this.
+
 Comparing the cell with its previous value misses a set and a clear between two polls, and a second call with the same text.
 So each active version alarms, from the stream or from a poll, readable or only last known. A later version ends it, but never
 acknowledges it. The cost is a second alarm if the owner's node gives the same write a higher version.

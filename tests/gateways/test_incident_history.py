@@ -81,11 +81,14 @@ def test_call_that_the_node_omits_for_its_age_has_ended(log):
     assert log.get_emergencies() == {"ana": "lost; present"}
 
 
-def test_alarm_gets_the_name_of_a_radio_that_was_unknown(log):
-    view = add_emergency(ANA, 1, "help")
-    record_view(log, replace(view, name="address-1"))
-    record_view(log, view)
-    assert log.get_emergencies() == {"ana": "help"}
+def test_alarm_gets_the_name_of_a_radio_that_was_unknown(browser, stub_node):
+    view = add_emergency(stub_node.views[1], 1, "help")
+    stub_node.set_view(replace(view, name="address-1", display_name=None))
+    with open_node_page(browser, stub_node.data_directory, "base") as page:
+        expect(page.locator("#alarm-list b")).to_have_text("EMERGENCY · address-1")
+        stub_node.set_view(view)
+        expect(page.locator("#alarm-list b")).to_have_text("EMERGENCY · ana")
+        expect(page.locator("#radio-list b")).to_have_text(["ana"])
 
 
 def test_logged_position_of_a_call_does_not_follow_its_radio(log, monkeypatch):

@@ -112,6 +112,7 @@ def merge_view(
     """
     sighting = replace(
         previous,
+        name=view.name,
         kind=view.kind,
         channels=view.channels,
         roster_name=view.roster_name,
