@@ -1,5 +1,6 @@
 """The verdict on each promise, and the figures that a person is shown first."""
 
+import csv
 from dataclasses import replace
 
 import pytest
@@ -95,10 +96,18 @@ def test_intended_deliveries_include_recipients_that_are_cut_off(history):
     result = history.check()
     assert result.summary["cut_off_s"] == {"node-2": 600}
     assert [" ".join(line.split()) for line in format_result(result).splitlines()[1:4]] == [
-        "Delivered 50% (1 of 2 pairs of a message and a recipient)",
+        "Delivered 25% (1 of 4 pairs of a message and a recipient)",
         "in steady contact 100%",
         "Cut off node-2 for 10 min",
     ]
+
+
+def test_details_count_the_undelivered_messages_of_the_warm_up(history, tmp_path):
+    history.send(0, 399)
+    history.check()
+    [path] = tmp_path.rglob("details/messages.csv")
+    [row] = csv.DictReader(path.read_text().splitlines())
+    assert (row["intended_undelivered_count"], row["intended_completion_s"]) == ("2", "inf")
 
 
 def test_removing_the_critical_repeater_lowers_the_leading_figure(tmp_path):
