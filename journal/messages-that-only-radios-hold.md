@@ -15,11 +15,17 @@ Seed 9100472 had been listed as having no lost disk. Its fault `hide_message` wi
 | The same through the queue of a sender that relays, at 40, 80 and 120 s | 92 to 119 s (6 seeds). Radios that boot together all relay, and their first turns collide |
 | A relay that holds only the header forwards another relay's request | Found by a tester's reading; it has only a unit test |
 
+**Taken back: the offer at the first filter.** A model engineer's live audit of `crew` showed a slower backlog. Under a backlog, relays are still exchanging messages that are minutes
+old, and every radio then offered them. The delivery ratio of a replay of that audit, as the mean of 8 seeds: 0.979 in 0.5.0, 0.954 with all changes, 0.960 without custody and the
+sender's offers, and 0.981 without the offer at the first filter. The figures in the table include it. Without it, the tester's last message took 71 to 163 s in 16 seeds,
+because a sender that has begun to relay may share its turn. A window for such a sender's offer gave 71 to 291 s. Offers at 0, 30, 60 and 90 s, of which the first precedes its relaying, are chosen;
+with the first at 1 s they gave 35 to 68 s.
+
 **Rejected without a trial.** Letting a returning radio compare all records would make it fetch every direct message between others. Letting
 every holder offer an unreceipted message would repeat many, because radios do not repair others' receipts. A model's prototype that offered
 all unechoed messages at each newly heard relay raised the failures in 600 seeds from 10 to 17.
 
-**Cost.** A window for each session in custody, up to 32 at a handover, and up to three for each returning recipient without a receipt, only among fewer than five repeaters.
+**Cost.** A window for each session in custody, up to 32 at a handover, and up to four for each returning recipient without a receipt, only among fewer than five repeaters.
 
 **A bug that this exposed.** A radio that had missed the successor of a retained message offered its copy without end, and each offer drew a whole ring
 of headers. The relay now answers with the successor.

@@ -1,9 +1,7 @@
 """What a node sends in answer to one request, filter or outdated record."""
 
-import pytest
-
 from cellmesh.protocol.core.gaps import MissingMessages
-from cellmesh.protocol.sync.offers import MAX_LACK_LAPS, Offers
+from cellmesh.protocol.sync.offers import Offers
 from cellmesh.protocol.sync.repair import Reception, Repair
 from cellmesh.protocol.values import RING_SIZE
 from cellmesh.protocol.wire.frames import Update
@@ -32,17 +30,6 @@ def test_proof_of_an_eviction_does_not_wait_for_the_ring(ana, ben, ridge):
 def test_wiped_relay_forwards_another_relays_request_for_its_own_message(ben, ridge):
     request = MissingMessages(ridge.address, (1,), None)
     assert build_answering_turn(ridge, request, ben) == [request]
-
-
-@pytest.mark.parametrize(("relay_count", "is_offered"), [(3, True), (MAX_LACK_LAPS + 1, False)])
-def test_old_message_is_offered_at_the_first_filter_of_a_few_relays(
-    ana, ben, relay_count, is_offered
-):
-    offers = Offers(ben.context, ben.grid)
-    offers.relay_count = relay_count
-    offers.note_lack(new := ana.send_message("cho", "new"), 0)
-    offers.note_lack(old := new._replace(number=2), 0, is_old=True)
-    assert offers.list_records() == [old] * is_offered
 
 
 def test_relay_that_holds_only_the_header_forwards_another_relays_request(ana, ben, ridge):

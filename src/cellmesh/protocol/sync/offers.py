@@ -43,18 +43,13 @@ class Offers:
     def list_due_records(self, now_us: int) -> list[tuple[Record, int]]:
         return [pair for pair in self._records.values() if pair[1] <= now_us]
 
-    def note_lack(self, record: Record, now_us: int, is_old: bool = False) -> None:
-        """Take a relay's filter or request, which lacks `record`.
-
-        If it `is_old`, a few relays have long exchanged it, and a second filter of it is far off.
-        """
+    def note_lack(self, record: Record, now_us: int) -> None:
+        """Take a relay's filter or request, which lacks `record`."""
         lacked_us, is_own = self._lacked_us, record.owner == self._context.address
         since_us = lacked_us.setdefault(record.key, now_us)
         if len(lacked_us) > MAX_TRACKED_RECORD_COUNT:
             del lacked_us[next(iter(lacked_us))]
         lap_count = min(self.relay_count - 1, 1 if is_own else MAX_LACK_LAPS)
-        if is_old and lap_count < MAX_LACK_LAPS:
-            lap_count = 0
         # Under a duty cycle limit the next filter is minutes away, and a radio has more airtime.
         if self._grid.are_turns_limited or now_us >= since_us + lap_count * self._grid.lap_us:
             # Among many relays, hundreds of holders would join in before a busy turn has the echo.

@@ -4,7 +4,6 @@ from itertools import chain
 
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
-from cellmesh.protocol.core.clock import MILLISECOND_US
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import SHUTDOWN_NOTICE_US
 from cellmesh.protocol.core.recipients import get_name_code
@@ -21,7 +20,6 @@ from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.offers import Offers
 from cellmesh.protocol.sync.relay import MESSAGE_EXPOSURE, Relay
 from cellmesh.protocol.sync.repair import Reception, Repair
-from cellmesh.protocol.sync.summaries import RECENT_AGE_US
 from cellmesh.protocol.sync.uplink import Uplink
 from cellmesh.protocol.wire.frames import Acknowledgement, Fragment, Update
 
@@ -126,9 +124,7 @@ class RecordReceiver:
         if self.relay is not None:
             self.relay.offer_record(record, demand, now_us)
         else:
-            age_us = now_us + self._state.clock.offset_us - record.stamp * MILLISECOND_US
-            is_old = isinstance(record, Message) and age_us > RECENT_AGE_US
-            self._offers.note_lack(record, now_us, is_old)
+            self._offers.note_lack(record, now_us)
 
     def _send_unprompted_records(self, now_us: int) -> None:
         records, self._repair.unprompted_records = self._repair.unprompted_records, []

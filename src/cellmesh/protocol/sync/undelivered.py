@@ -1,8 +1,8 @@
 """The own direct messages that a sender offers again, because no relay may hold them any more.
 
 A recipient learns of a message only from a relay, and a relay finds what only radios hold by a
-random sweep. So when a recipient returns and sends no receipt, the sender offers its last message
-to it, at most three times. The recipient then requests the earlier ones.
+random sweep. So when a recipient returns, the sender offers its last message to it until a receipt
+arrives, at most four times. The recipient then requests the earlier ones.
 """
 
 from cellmesh.protocol.context import NEVER_US, SECOND_US, NodeContext
@@ -10,8 +10,8 @@ from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import Message
 from cellmesh.protocol.interface import WriteState
 
-# After the return: each third of the time in which copies must converge.
-OFFER_DELAYS_US = (40 * SECOND_US, 80 * SECOND_US, 120 * SECOND_US)
+# After the return: each quarter of the time in which copies must converge.
+OFFER_DELAYS_US = (0, 30 * SECOND_US, 60 * SECOND_US, 90 * SECOND_US)
 
 
 class UndeliveredMessages:
