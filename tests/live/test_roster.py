@@ -14,6 +14,7 @@ from cellmesh.client.directory import DataDirectory
 from cellmesh.live.backup import create_backup
 from cellmesh.live.restore import restore_backup
 from cellmesh.live.roster_api import RosterApi
+from tests.live.test_backup import describe_items
 from tests.live.test_fire_day import run_command
 from tests.live.test_machines import start_host, wait_for_state
 from tests.support.live_mesh import (
@@ -54,7 +55,8 @@ def wait_for_entry(mesh, node_name, name, **fields):
 
 def list_texts(mesh, name):
     with mesh.connect(name) as node:
-        return [(item.sender, item.text) for item in node.read_inbox()]
+        items = node.read_inbox()
+    return list(zip((item.sender for item in items), describe_items(items), strict=True))
 
 
 def deliver_message(mesh, sender, recipient, text):
@@ -80,7 +82,7 @@ def test_added_radio_joins_without_a_restart_and_survives_one(tmp_path):
         restore_backup(DataDirectory(mesh.data_directory), tmp_path / "backup.zip", [])
         mesh.start()
         deliver_message(mesh, "cho", "dev", "after")
-        assert list_texts(mesh, "dev") == [("ben", "welcome"), ("cho", "after")]
+        assert list_texts(mesh, "dev") == [("ben", "welcome"), ("cho", "reset"), ("cho", "after")]
         assert list_texts(mesh, "ben") == [("ana", "before"), ("Dev", "thanks")]
 
 
