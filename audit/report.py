@@ -6,6 +6,7 @@ from pathlib import Path
 
 from audit.checks import (
     Finding,
+    calls,
     cells,
     confirmations,
     deliveries,
@@ -44,6 +45,7 @@ CHECKS = (
     durability.check_acknowledged_cells,
     durability.check_exits,
     deliveries.check_acknowledged_deliveries,
+    calls.check_calls,
     confirmations.check_confirmations,
     confirmations.check_confirmation_durability,
     confirmations.check_final_confirmations,

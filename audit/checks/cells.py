@@ -8,7 +8,7 @@ from typing import Any
 from audit.checks import Finding
 from audit.checks.index import RecordIndex, convert_value, list_cells
 from audit.record import Read, Write
-from cellmesh.client.model import Cell, Version
+from cellmesh.client.model import Cell, NodeView, Version
 from cellmesh.scenario.geometry import METRES_PER_DEGREE
 
 POSITION_TOLERANCE_M = 20
@@ -24,6 +24,8 @@ def is_value_of(write: Write, value: Any) -> bool:
 
 
 def _is_stored_form(write: Write, value: Any) -> bool:
+    if write.cell == "emergency":  # The node adds the id of the call.
+        return all(value[field] == write.value[field] for field in ("active", "text"))
     if write.cell != "position":
         return bool(write.value == value)
     north_m = (value["latitude"] - write.value["latitude"]) * METRES_PER_DEGREE
@@ -80,6 +82,8 @@ def check_cell_continuity(index: RecordIndex) -> Iterator[Finding]:
             for view in read.views:
                 key, names = (read.connection, view.name), {name for name, _ in list_cells(view)}
                 missing_names = readable_names.get(key, names) - names
+                if missing_names and index.has_lost_disk(view.name, 0, read.end_s):
+                    missing_names -= _list_contested_names(read.node, view)
                 times_s = gone_times_s[read.node, *key]
                 was_gone = any(previous_poll_s <= each <= read.end_s for each in times_s)
                 if missing_names and view.state != "gone" and not was_gone:
@@ -88,6 +92,14 @@ def check_cell_continuity(index: RecordIndex) -> Iterator[Finding]:
                 readable_names[key] = names
             if read.source == "poll":
                 previous_poll_s = read.start_s
+
+
+def _list_contested_names(reader: str, view: NodeView) -> set[str]:
+    """Return what a write of a lost disk may move to `last_known`, at the owner or for a call."""
+    names = {name for name, _ in list_cells(view.last_known)}
+    if reader == view.name:
+        return names
+    return names & {"emergency"} if any(call.active for call in view.calls) else set()
 
 
 def check_last_known(index: RecordIndex) -> Iterator[Finding]:

@@ -7,7 +7,7 @@ from typing import get_args
 
 from audit.checks import Finding
 from audit.checks.cells import is_value_of
-from audit.checks.index import CELL_NAMES, RecordIndex, convert_value, get_cell
+from audit.checks.index import CELL_NAMES, RecordIndex, convert_value, get_cell, get_stored_cell
 from audit.record import InboxEntry
 from cellmesh.client.model import MessageState, NodeView
 
@@ -23,8 +23,16 @@ def check_own_cells(index: RecordIndex) -> Iterator[Finding]:
             yield from _check_own_view(index, views[node], read.start_s)
 
 
+def _is_clear_withheld(index: RecordIndex, view: NodeView, name: str) -> bool:
+    """Return whether a call of a lost disk stands in for the emergency. See `check_calls`."""
+    is_withheld = name == "emergency" and view.emergency is None
+    return is_withheld and index.has_lost_disk(view.name, 0) and any(c.active for c in view.calls)
+
+
 def _check_own_view(index: RecordIndex, view: NodeView, time_s: float) -> Iterator[Finding]:
     for name in CELL_NAMES:
+        if _is_clear_withheld(index, view, name):
+            continue
         cell = get_cell(view, name)
         for write in reversed(index.writes[view.name, name]):
             if write.start_s > time_s:
@@ -48,7 +56,10 @@ def check_acknowledged_cells(index: RecordIndex) -> Iterator[Finding]:
     for node in index.node_names:
         final_views = [(read.start_s, views[node]) for read, views in index.iterate_polls(node)]
         for (time_s, view), name in itertools.product(final_views[-1:], CELL_NAMES):
-            cell = get_cell(view, name)
+            if _is_clear_withheld(index, view, name):
+                continue
+            # An owner has what it adopted after a lost disk only as last known.
+            cell = (get_stored_cell if index.has_lost_disk(node, 0) else get_cell)(view, name)
             for write in reversed(index.writes[node, name]):
                 if cell and is_value_of(write, convert_value(cell.value)):
                     break

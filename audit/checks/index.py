@@ -39,6 +39,11 @@ def get_cell(view: NodeView | None, name: str) -> Cell[Any] | None:
     )
 
 
+def get_stored_cell(view: NodeView | None, name: str) -> Cell[Any] | None:
+    """Return the readable cell, or else the one in `last_known`."""
+    return get_cell(view, name) or dict(list_cells(view.last_known if view else None)).get(name)
+
+
 def convert_value(value: object) -> Any:
     """Return the form that a cell's value has in a recorded write."""
     builtins = msgspec.to_builtins(value)

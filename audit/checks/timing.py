@@ -6,7 +6,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from audit.checks import Finding
-from audit.checks.index import CELL_NAMES, RecordIndex, get_cell, is_present
+from audit.checks.index import CELL_NAMES, RecordIndex, get_cell, get_stored_cell, is_present
 from audit.checks.order import get_report_times_s
 from cellmesh.client.model import NodeView, Version
 
@@ -109,7 +109,7 @@ def _measure_cell_convergence(index: RecordIndex, timing: Timing) -> None:
     final_versions: dict[str, list[Version | None]] = {}
     for node in index.node_names:
         for _, views in index.iterate_polls(node):
-            final_versions[node] = _list_versions(views[node])
+            final_versions[node] = _list_versions(views[node], True)
     for reader in index.node_names:
         delays_s = dict.fromkeys(final_versions, math.inf)
         poll_count = 0
@@ -118,7 +118,7 @@ def _measure_cell_convergence(index: RecordIndex, timing: Timing) -> None:
                 continue
             poll_count += 1
             for owner, expected in final_versions.items():
-                is_current = _list_versions(views.get(owner)) == expected
+                is_current = _list_versions(views.get(owner), owner == reader) == expected
                 delay_s = min(delays_s[owner], read.start_s - quiet_s)
                 delays_s[owner] = delay_s if is_current else math.inf
         if poll_count > 1:
@@ -130,8 +130,13 @@ def _measure_cell_convergence(index: RecordIndex, timing: Timing) -> None:
             _add_convergence_finding(timing, reader, quiet_s, delays_s[owner], f"{owner}'s cells")
 
 
-def _list_versions(view: NodeView | None) -> list[Version | None]:
-    cells = (get_cell(view, name) for name in CELL_NAMES)
+def _list_versions(view: NodeView | None, is_own: bool) -> list[Version | None]:
+    """What an owner has adopted is only last known to it, as is a call that withholds a clear."""
+    has_call = view is not None and any(call.active for call in view.calls)
+    cells = (
+        (get_stored_cell if is_own or (has_call and name == "emergency") else get_cell)(view, name)
+        for name in CELL_NAMES
+    )
     return [cell.version if cell else None for cell in cells]
 
 

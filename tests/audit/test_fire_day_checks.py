@@ -5,9 +5,10 @@ import pytest
 from msgspec.structs import replace
 
 from audit import record
-from audit.checks.index import convert_value
+from audit.checks.calls import check_calls
+from audit.checks.index import RecordIndex, convert_value
 from audit.report import check_record, report_record
-from cellmesh.client.model import Cell, CellWrite, Confirmation, Place, Position, Version
+from cellmesh.client.model import Call, Cell, CellWrite, Confirmation, Place, Position, Version
 from tests.support.audit_record import NEW, OLD
 
 FIXES = Position(39.1, -121), Position(39.2, -121)
@@ -173,3 +174,47 @@ def test_delivery_that_is_never_confirmed_is_reported(builder):
     assert [(each.kind, each.detail) for each in findings] == [
         ("not_confirmed", "'text 1' by reader")
     ]
+
+
+def write_emergency(builder, time_s, call_id, is_active=True):
+    value = {"active": is_active, "text": "trapped" * is_active}
+    version = Version(1, 0xA, time_s)
+    result = CellWrite("emergency", value | {"call_id": call_id}, version, "acknowledged")
+    builder.events += [
+        record.Write("owner", "emergency", value, time_s, time_s, "confirmed", result),
+        record.WriteUpdate("owner", time_s, result),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("later_write", "listed_calls", "expected"),
+    [
+        (None, [("a", True)], set()),
+        (None, [("a", False)], {"call_ended_without_clear"}),
+        (None, [], {"acknowledged_call_missing"}),
+        (("a", False), [("a", False)], set()),
+        (("a", False), [], {"acknowledged_call_missing"}),
+        (("a", True), [("a", True)], {"call_merged"}),
+        (("b", True), [("a", False), ("b", True)], set()),
+    ],
+)
+def test_call_is_listed_until_its_owner_ends_it(builder, later_write, listed_calls, expected):
+    write_emergency(builder, 500, "a")
+    if later_write:
+        write_emergency(builder, 600, *later_write)
+    calls = tuple(Call(call_id, "trapped", is_active) for call_id, is_active in listed_calls)
+    builder.poll_node(700, NEW, calls=calls)
+    assert {finding.kind for finding in check_calls(RecordIndex(builder.events))} == expected
+
+
+@pytest.mark.parametrize(
+    ("reader", "disk_action", "is_reported"),
+    [("owner", "restore", False), ("owner", None, True), ("reader", "restore", True)],
+)
+def test_only_an_owner_with_a_lost_disk_may_move_a_cell_to_last_known(
+    builder, reader, disk_action, is_reported
+):
+    builder.restart_node("owner", 700, disk_action)
+    builder.poll_node(710, NEW, reader)
+    builder.poll_node(720, None, reader, last_known=NEW)
+    assert ("cell_disappeared" in builder.get_kinds()) is is_reported
