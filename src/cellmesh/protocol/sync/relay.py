@@ -24,6 +24,7 @@ from cellmesh.protocol.core.records import (
     is_end,
     is_urgent,
 )
+from cellmesh.protocol.core.roster import MAX_SWITCH_DELAY_US
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.acknowledgements import PendingAcknowledgements
 from cellmesh.protocol.sync.bulletins import BulletinBudget, is_bulletin, list_offsets
@@ -212,7 +213,7 @@ class Relay:
         # An earlier message may arrive after the urgent one, whose readers then wait for it.
         if has_priority := queue.has_urgent_successor(record):
             limit = URGENT_EXPOSURE
-        has_priority |= is_urgent(record)
+        has_priority |= is_urgent(record) or self._is_key_change_near(record, created_us, now_us)
         item = queue.push_record(record, limit, created_us, now_us, has_priority)
         is_estimated = self.coverage.zones and limit > OLD_EXPOSURE and not has_priority
         if is_estimated and not isinstance(record, Cell):
@@ -241,7 +242,7 @@ class Relay:
     def add_urgent_records(self, body: FrameBody, now_us: int) -> None:
         """They go by exposure alone: in a round robin of owners, a call would yield to all."""
         items = [item for item in chain(*self.queue.list_due_items(now_us)) if item.is_urgent]
-        items.sort(key=lambda item: item.exposure)
+        items.sort(key=lambda item: (is_bulletin(item.record), item.exposure))
         self._add_items(body, items, 0)
 
     def add_bulletins(self, body: FrameBody, now_us: int) -> None:
@@ -401,6 +402,15 @@ class Relay:
             TRANSIT_EXPOSURE if is_transit and self.queue.has_parallel_paths() else MESSAGE_EXPOSURE
         )
 
+    def _is_key_change_near(self, record: Record, created_us: int, now_us: int) -> bool:
+        """A single path is cut where the revocation is then. Parallel ones have `add_bulletins`."""
+        return (
+            isinstance(record, Cell)
+            and record.kind == REVOCATION
+            and now_us < created_us + MAX_SWITCH_DELAY_US
+            and not self.queue.has_parallel_paths()
+        )
+
     def _repeat_ends(self, now_us: int) -> None:
         store = self._state.store
         for end, due_us in list(self._end_repeats_us.items()):
@@ -452,6 +462,17 @@ class Relay:
             previous = (header.session_id, header.number - 1)
             link = previous if header.skip_count else next(iter(header.links), None)
 
+    def _attach_identity(self, body: FrameBody, update: Update) -> tuple[Update, ...]:
+        """A reader shows an urgent message at once, under a placeholder if it lacks the name."""
+        record = update.content
+        if not (isinstance(record, Message) and record.is_urgent and record.body is not None):
+            return ()
+        identity = self._state.store.cells[MEMBER][record.owner]
+        updates = (each for each in body.items if isinstance(each, Update))
+        if identity is None or any(identity in (x.content, *x.attachments) for x in updates):
+            return ()
+        return (update._replace(attachments=(identity, *update.attachments)),)
+
     def _add_items(
         self,
         body: FrameBody,
@@ -467,7 +488,10 @@ class Relay:
             update = create_update(self._state, item.record)
             item_reserve_bits = 0 if purpose and not index else reserved_bits
             item_purpose = None if item.is_pushed else purpose
-            if body.add_item(update, item_purpose, item_reserve_bits):
+            if any(
+                body.add_item(each, item_purpose, item_reserve_bits)
+                for each in (*self._attach_identity(body, update), update)
+            ):
                 item.offset = 0
                 self.queue.note_send(item, 1)
                 if isinstance(item.record, Message):
