@@ -89,15 +89,16 @@ def check_restored_gone_states(index: RecordIndex) -> Iterator[Finding]:
     """
     for reader in index.node_names:
         gone_times_s: dict[str, float] = {}
-        heard_times_s: dict[str, float] = {}  # The evidence of each gone report that has any.
+        heard_times_s: dict[str, float] = {}  # The evidence of each gone report, or infinity.
         for read in index.reads.get((reader, "poll"), ()):
             for view in read.views:
                 gone_s = gone_times_s.pop(view.name, None)
                 heard_s = heard_times_s.pop(view.name, math.inf)
                 if view.state == "gone":
                     gone_times_s[view.name] = read.start_s
-                    if view.last_heard_s is not None:
-                        heard_times_s[view.name] = read.end_s - view.last_heard_s
+                    if view.last_heard_s is not None:  # A report restored at a boot has none.
+                        heard_s = read.end_s - view.last_heard_s
+                    heard_times_s[view.name] = heard_s
                 elif (
                     gone_s is not None
                     and view.state == "catching_up"

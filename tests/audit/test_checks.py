@@ -159,17 +159,21 @@ def test_reader_that_is_catching_up_must_report_a_stopped_owner(
     assert builder.get_kinds() == expected
 
 
+@pytest.mark.parametrize("has_restarted", [False, True])
 @pytest.mark.parametrize(
     ("gone_heard_s", "heard_s", "is_reported"),
     [(700, 760, False), (700, 740, True), (755, 760, True)],
 )
 def test_only_evidence_of_a_later_boot_withdraws_a_stopped_owners_gone_report(
-    builder, gone_heard_s, heard_s, is_reported
+    builder, gone_heard_s, heard_s, is_reported, has_restarted
 ):
     builder.add_fault("stop", 700, "owner")
     builder.add_fault("start", 750, "owner")
     builder.add_fault("kill", 780, "owner")
     builder.poll_node(790, None, state="gone", last_heard_s=790 - gone_heard_s)
+    if has_restarted:
+        builder.restart_node("reader", 791)
+        builder.poll_node(795, None, state="gone")
     builder.poll_node(800, None, state="catching_up", last_heard_s=800 - heard_s)
     findings = check_restored_gone_states(RecordIndex(builder.events))
     assert [finding.kind for finding in findings] == ["gone_forgotten"] * is_reported
