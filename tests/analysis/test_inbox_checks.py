@@ -158,8 +158,8 @@ def test_last_message_to_a_reader_is_due_after_it_has_left_the_ring(history):
 def test_message_on_the_disk_of_its_reader_must_enter_the_inbox(
     history, held_s, is_noticed, expected
 ):
-    history.add_action(5, "partition", 1)
-    message = send_through_holder(history)
+    history.add_action(5, "partition", 0)
+    message = history.send(0, 4, "node-1")
     if is_noticed:
         history.notice_gap(1, 20, message)
     history.hold(1, held_s, message)

@@ -54,8 +54,8 @@ The kinds of safety violation:
   number 0 stands for every earlier message that the sender's disk knew at that session's start,
   or whose numbers that session continues.
 - `held_message_withheld`: A reader's disk ends with a message that is for it and readable, but not
-  in its inbox. The inbox has its gap notice or a successor, or has waited for 20 minutes. If the
-  reader has its sender's revocation, the message needs a gap notice instead.
+  in its inbox. The inbox has its gap notice or a successor, or has waited through 20 minutes of
+  connection to any node. If the reader has its sender's revocation, it needs a gap notice instead.
 - `message_stalled`: A message has left its sender, and has no outcome at a reader after 20 minutes
   of connection to a holder, in which no earlier one of that sender arrived. An evicted message
   counts as held if it is its sender's last to that recipient.

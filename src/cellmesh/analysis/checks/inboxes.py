@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cellmesh.analysis.checks.lost_disk import InboxExemptions
-from cellmesh.analysis.intervals import NEVER_US, SECOND_US, Integers, IntervalSet
+from cellmesh.analysis.intervals import NEVER_US, SECOND_US, Integers, IntervalSet, merge_intervals
 from cellmesh.analysis.truth.connectivity import SETTLED_CONNECTION_US
 from cellmesh.analysis.truth.lifecycle import SYNC_DURATION_US
 from cellmesh.analysis.truth.messages import Disk, Message
@@ -135,10 +135,16 @@ class _InboxChecker:
         elif boot_us >= 0 and disk.end_us - held_us >= STALL_US:
             entries_us = map(disk.get_resolved_us, messages[: message.order])
             since_us = max(held_us, boot_us, *(each for each in entries_us if each < NEVER_US))
-            window = np.array([[reader], [since_us], [disk.end_us]])
-            if run.outages.measure_overlaps_us(run.lifecycle.active, *window)[0][0] >= STALL_US:
+            if self._measure_contact_us(reader, since_us, disk.end_us) >= STALL_US:
                 cause = f"is on the reader's disk from {format_time(held_us)}, and is never shown"
                 self._report(disk.end_us, kind, reader, message, cause)
+
+    def _measure_contact_us(self, reader: int, start_us: int, end_us: int) -> int:
+        """Return the time in which `reader` could ask another node for a missing predecessor."""
+        connected = self._run.connectivity.compute_pair_intervals(reader).connected
+        bounds_us = merge_intervals(connected.starts_us, connected.ends_us)
+        starts_us, ends_us = np.clip(bounds_us, start_us, end_us)
+        return int(self._run.outages.measure_usable_us(starts_us, ends_us).sum())
 
     def _check_disk(
         self,
