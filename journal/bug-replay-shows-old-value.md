@@ -24,7 +24,7 @@ It was not kept:
 That cost cannot be avoided. A wiped node that only receives has the same inputs from a recording as it would have had from the
 mesh at the time of that recording, except for a wall clock that it may lack. So it shows either the replay or nothing.
 
-**Test.** `test_wiped_readers_show_a_replayed_status_until_they_hear_the_mesh` in tests/protocol/test_cell_trust.py asserts the documented behaviour.
+**Test.** `test_wiped_readers_show_no_replayed_status` in tests/protocol/test_cell_trust.py asserts the documented behaviour.
 
 **Still open in the new core.** The test seemed to pass there, because it compared the shown version with the one that the write had
 returned, and the owner had stamped that write again. The reader still showed "old". The test now compares the value. A correct wall clock

@@ -20,6 +20,7 @@ from cellmesh.simulation.stepping import Simulation
 from tests.support.history_builder import create_close_scenario
 from tests.support.inbox import read_texts
 from tests.support.inbox_events import get_lateness
+from tests.support.open_bugs import check_limit, expect_miss, finish_without_violation
 
 CASES_DIRECTORY = Path(__file__).parents[1] / "cases"
 
@@ -126,9 +127,10 @@ def test_slow_modem_delivers_everything_and_reports_no_live_node_gone(start_case
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/leaf-relays.md")
+@expect_miss("journal/leaf-relays.md")
 def test_slow_modem_acknowledges_messages_within_two_minutes(start_case):
-    assert start_case("slow_modem").finish().summary["ack_delay_s"]["p99"] <= 120
+    summary = finish_without_violation(start_case("slow_modem"))
+    check_limit([summary["ack_delay_s"]["p99"]], 120, 900)
 
 
 @pytest.mark.slow

@@ -3,11 +3,16 @@
 import itertools
 import math
 
-import pytest
-
 from cellmesh.scenario.model import Link, Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
+from tests.support.inbox import read_texts
+from tests.support.open_bugs import (
+    check_limit,
+    expect_miss,
+    finish_without_violation,
+    measure_wait_s,
+)
 
 REPEATER_COUNT = 8
 MESSAGE_COUNT = 20
@@ -17,8 +22,8 @@ TEXT = (
 )
 
 
-def count_delivered_messages(seed):
-    """Return how many of the crew's messages `base` has, ten minutes after the last one."""
+def measure_backlog_s(output_directory, seed):
+    """Return the time from the crew's last message until `base` has all of them."""
     nodes = [
         Node(f"r{index}", NodeKind.REPEATER, 45 + index * 1e-3, -120, 15, 27, ())
         for index in range(REPEATER_COUNT)
@@ -31,17 +36,17 @@ def count_delivered_messages(seed):
         Link(first, second, math.inf if first < bridge_index < second else 128)
         for first, second in itertools.combinations(range(len(nodes)), 2)
     )
-    mesh = Simulation(RunSetup(Scenario("bridge", Settings(seed=seed), tuple(nodes), links=links)))
+    scenario = Scenario("bridge", Settings(seed=seed, duration_s=2300), tuple(nodes), links=links)
+    mesh = Simulation(RunSetup(scenario), output_directory)
     mesh.advance(400)
     for number in range(MESSAGE_COUNT):
         mesh.send_message("c2", "#all", f"{number} {TEXT}")
         mesh.advance(5)
-    mesh.advance(600)
-    return len(mesh.read_inbox("base"))
+    delay_s = measure_wait_s(mesh, lambda: len(read_texts(mesh, "base")) == MESSAGE_COUNT, 1800, 10)
+    finish_without_violation(mesh)
+    return delay_s
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-crew-messages-stop-at-bridge.md"
-)
-def test_backlog_crosses_a_radio_that_hears_eight_repeaters_in_ten_minutes():
-    assert [count_delivered_messages(seed) for seed in (1, 2, 3)] == 3 * [MESSAGE_COUNT]
+@expect_miss("journal/bug-crew-messages-stop-at-bridge.md")
+def test_backlog_crosses_a_radio_that_hears_eight_repeaters_in_ten_minutes(tmp_path):
+    check_limit([measure_backlog_s(tmp_path / str(seed), seed) for seed in (1, 2, 3)], 600, 1800)

@@ -8,6 +8,11 @@ from cellmesh.scenario.generator import GeneratorSettings, Shape, generate_scena
 from cellmesh.scenario.model import Action, Event, Message, RadioConfig
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
+from tests.support.open_bugs import (
+    check_limit,
+    expect_miss,
+    finish_without_violation,
+)
 
 pytestmark = pytest.mark.slow
 
@@ -32,7 +37,7 @@ def test_cold_start_of_25_limited_hops_gives_no_false_gone_report(tmp_path, seed
     assert mesh.finish().summary["false_gone_count"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-burst-drains-slowly.md")
+@expect_miss("journal/bug-burst-drains-slowly.md")
 def test_burst_of_direct_messages_arrives_within_ten_minutes(tmp_path):
     scenario = generate_scenario(GeneratorSettings(56, repeater_count=8, duration_s=3000))
     start_s = scenario.settings.warmup_s + 100  # The summary omits the messages of the warm-up.
@@ -42,12 +47,10 @@ def test_burst_of_direct_messages_arrives_within_ten_minutes(tmp_path):
         for sender in range(9, 64)
     )
     mesh = Simulation(RunSetup(replace(scenario, messages=messages, events=())), tmp_path)
-    assert mesh.finish().summary["message_delay_s"]["p99"] <= 600
+    check_limit([finish_without_violation(mesh)["message_delay_s"]["p99"]], 600, 1300)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-limited-group-loses-messages.md"
-)
+@expect_miss("journal/bug-limited-group-loses-messages.md")
 def test_limited_group_without_a_repeater_delivers_every_message(tmp_path):
     scenario = generate_scenario(
         GeneratorSettings(30, repeater_count=2, seed=7, warmup_s=600, duration_s=2400)
@@ -68,11 +71,8 @@ def test_limited_group_without_a_repeater_delivers_every_message(tmp_path):
     for seed in range(1, 97):
         settings = replace(scenario.settings, seed=seed, radio=RadioConfig(max_duty_cycle=0.01))
         setup = RunSetup(replace(scenario, settings=settings, events=events, messages=messages))
-        summary = Simulation(setup, tmp_path / str(seed)).finish().summary
-        if summary["false_gone_count"]:  # The mark does not expect this.
-            pytest.fail(f"{seed=}: {summary['false_gone_count']=}")
-        if summary["message_delivery_ratio"] < 1:
+        result = Simulation(setup, tmp_path / str(seed)).finish()
+        assert result.violations == [], f"{seed=}"
+        if result.summary["message_delivery_ratio"] < 1:
             incomplete_seeds.append(seed)
-    if len(incomplete_seeds) > 12:  # The open bug explains only a few.
-        pytest.fail(f"{incomplete_seeds=}")
-    assert incomplete_seeds == []
+    check_limit([len(incomplete_seeds)], 0, 12)

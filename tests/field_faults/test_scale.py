@@ -78,14 +78,7 @@ def measure_blank_boot(start_mesh, neighbour_count):
     return sum(len(frame.payload) for frame in frames) - idle_size_bytes
 
 
-CROWDED_REPEATER_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-crowded-repeater.md"
-)
-
-
-@pytest.mark.parametrize(
-    "neighbour_count", [25, pytest.param(200, marks=[pytest.mark.slow, CROWDED_REPEATER_XFAIL])]
-)
+@pytest.mark.parametrize("neighbour_count", [25, pytest.param(200, marks=pytest.mark.slow)])
 def test_blank_node_is_repaired_once_and_delays_no_message(start_mesh, neighbour_count):
     # The missing data is one set of cells for each neighbour. If each neighbour also answered,
     # the cost per neighbour would grow with their number.

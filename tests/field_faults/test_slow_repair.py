@@ -7,9 +7,17 @@ import pytest
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.scenario.generator import GeneratorSettings, Shape, generate_scenario
 from cellmesh.scenario.loading import load_scenario
+from cellmesh.scenario.model import to_microseconds
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from cellmesh.soak.convergence import MAX_CONVERGENCE_S
+from tests.support.open_bugs import (
+    check_limit,
+    expect_miss,
+    finish_without_violation,
+)
+
+MAX_TOLERATED_CONVERGENCE_S = 900
 
 
 def test_wiped_readers_of_crew_show_every_node_within_two_minutes():
@@ -27,14 +35,15 @@ def test_wiped_readers_of_crew_show_every_node_within_two_minutes():
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-slow-convergence.md")
+@expect_miss("journal/bug-slow-convergence.md")
 def test_long_canyon_converges_within_two_minutes_of_quiet(tmp_path):
     """Most seeds fail, so they cannot all pass by chance."""
+    convergences_s = []
     for seed in range(31, 41):
         settings = GeneratorSettings(
             90, shape=Shape.CANYON, seed=seed, warmup_s=900, duration_s=1300
         )
         mesh = Simulation(RunSetup(generate_scenario(settings)), tmp_path / str(seed))
-        convergence_s = mesh.finish().summary["convergence_s"]
-        assert convergence_s is not None, f"{seed=}"
-        assert convergence_s <= MAX_CONVERGENCE_S, f"{seed=}"
+        mesh.advance_to(to_microseconds(settings.duration_s + MAX_TOLERATED_CONVERGENCE_S))
+        convergences_s.append(finish_without_violation(mesh)["convergence_s"])
+    check_limit(convergences_s, MAX_CONVERGENCE_S, MAX_TOLERATED_CONVERGENCE_S)

@@ -1,6 +1,5 @@
 """Both gateways with their real clients on the live 640-node Millbrook mesh."""
 
-import contextlib
 import re
 import time
 
@@ -17,16 +16,8 @@ CHANNEL_TEXT = "To all from the west end"
 MESH_TIMEOUT_S = 420
 
 
-class SlowColdStartError(Exception):
-    """Only the steps that depend on the speed of a cold start have failed."""
-
-
-@contextlib.contextmanager
-def defer_failure(failures):
-    try:
-        yield
-    except AssertionError as error:
-        failures.append(error)
+def read_states(node):
+    return {message.text: message.state for message in node.list_sent_messages()}
 
 
 def expect_both_messages(page):
@@ -37,24 +28,26 @@ def expect_both_messages(page):
 
 
 @pytest.mark.slow
-# Not strict, because the collisions of a live mesh differ from run to run.
-@pytest.mark.xfail(strict=False, raises=SlowColdStartError, reason="journal/bug-slow-cold-start.md")
 def test_message_crosses_valley_and_survives_kill_and_restart(browser, tmp_path):
     scenario = load_scenario("millbrook")
     radios = [node for node in scenario.nodes if node.kind == "handheld" and node.on_roster]
     sender = min(radios, key=lambda node: node.longitude).name
     reader = max(radios, key=lambda node: node.longitude).name
     reader_id = format_node_id(get_node_number(scenario.node_index_by_name[reader]))
-    slow_steps = []
 
     with LiveMesh(tmp_path, "millbrook", speed=1, arguments=("--protocol", "cells")) as mesh:
         with (
             run_gateway("meshtastic", mesh.data_directory, sender) as gateway,
             open_node_page(browser, mesh.data_directory, reader) as page,
         ):
-            arguments = ("--sendtext", DIRECT_TEXT, "--dest", reader_id, "--ack")
-            with defer_failure(slow_steps):
-                assert "Received an ACK." in run_meshtastic_cli(gateway, *arguments)
+            # The receipt can outlast the client's timeout, so this waits at the node.
+            # `test_receipt_crosses_millbrook_just_after_its_start` has that limit.
+            run_meshtastic_cli(gateway, "--sendtext", DIRECT_TEXT, "--dest", reader_id)
+            with mesh.connect(sender) as node:
+                wait_until(
+                    lambda: time.sleep(1) or read_states(node).get(DIRECT_TEXT) == "delivered",
+                    MESH_TIMEOUT_S,
+                )
             # One other node holds this message at the kill, so the mesh must carry it onward.
             arguments = ("--sendtext", CHANNEL_TEXT, "--ack")
             assert "Received an implicit ACK" in run_meshtastic_cli(gateway, *arguments)
@@ -69,17 +62,12 @@ def test_message_crosses_valley_and_survives_kill_and_restart(browser, tmp_path)
         with open_node_page(browser, mesh.data_directory, sender) as page:
             expect_both_messages(page)
         with mesh.connect(sender) as node:
-            states = {message.text: message.state for message in node.list_sent_messages()}
-        assert states[CHANNEL_TEXT] == "acknowledged"
-        with defer_failure(slow_steps) if slow_steps else contextlib.nullcontext():
-            assert states[DIRECT_TEXT] == "delivered"
+            states = read_states(node)
+        assert (states[CHANNEL_TEXT], states[DIRECT_TEXT]) == ("acknowledged", "delivered")
 
         # The sender learns of the 15 walk-in radios on air.
-        with mesh.connect(sender) as node, defer_failure(slow_steps):
+        with mesh.connect(sender) as node:
             wait_until(lambda: time.sleep(1) or len(node.list_nodes()) == 640, MESH_TIMEOUT_S)
         with run_gateway("meshtastic", mesh.data_directory, sender) as gateway:
             node_table = run_meshtastic_cli(gateway, "--nodes")
-        with defer_failure(slow_steps) if slow_steps else contextlib.nullcontext():
-            assert len(set(re.findall("!ce11[0-9a-f]{4}", node_table))) == 640
-    if slow_steps:
-        raise SlowColdStartError(slow_steps)
+        assert len(set(re.findall("!ce11[0-9a-f]{4}", node_table))) == 640

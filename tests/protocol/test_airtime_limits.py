@@ -25,17 +25,23 @@ from tests.support.detached_node import DetachedNode
 from tests.support.frame_loss import drop_frames
 from tests.support.history_builder import create_close_scenario
 from tests.support.inbox import read_texts
+from tests.support.open_bugs import (
+    check_limit,
+    expect_miss,
+    finish_without_violation,
+    measure_wait_s,
+)
 from tests.support.protocol_stack import ProtocolStack
 from tests.support.raw_text import create_raw_text
 
 
-def start_limited_mesh(radios, max_duty_cycle):
+def start_limited_mesh(radios, max_duty_cycle, output_directory=None):
     nodes = [Node("ridge", NodeKind.REPEATER, 45.01, -120, 15, 27, ())] + [
         Node(f"radio-{index}", NodeKind.HANDHELD, 45 + index * 4e-4, -120, 1.5, 22, ("#all",))
         for index in radios
     ]
     settings = Settings(duration_s=3000, radio=RadioConfig(max_duty_cycle=max_duty_cycle))
-    return Simulation(RunSetup(Scenario("low", settings, tuple(nodes))))
+    return Simulation(RunSetup(Scenario("low", settings, tuple(nodes))), output_directory)
 
 
 def test_routine_frames_leave_airtime_for_a_shutdown_notice():
@@ -88,15 +94,16 @@ def test_lowest_duty_cycle_limit_gives_no_false_gone_report(tmp_path):
     assert mesh.finish().summary["false_gone_count"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each boot starts without airtime.")
-def test_shutdown_just_after_a_restart_is_reported_under_a_low_duty_cycle_limit():
-    mesh = start_limited_mesh(range(1, 4), 0.01)
+@expect_miss("Each boot starts without airtime.")
+def test_shutdown_just_after_a_restart_is_reported_under_a_low_duty_cycle_limit(tmp_path):
+    mesh = start_limited_mesh(range(1, 4), 0.01, tmp_path)
     mesh.advance(1200)
     for action in ("crash", "start", "shutdown"):
         mesh.apply_action(action, [1])
         mesh.advance(1)
-    mesh.advance(120)
-    assert mesh.get_owner(2, 1).state is OwnerState.GONE
+    delay_s = measure_wait_s(mesh, lambda: mesh.get_owner(2, 1).state is OwnerState.GONE, 930, 10)
+    finish_without_violation(mesh)
+    check_limit([delay_s], 120, 930)  # The timeout of a silent owner.
 
 
 def test_radios_of_one_limited_repeater_are_not_reported_gone():

@@ -5,10 +5,12 @@ import pytest
 from cellmesh.node.writes import StatusWrite
 from cellmesh.protocol.core.records import STATUS, Cell
 from cellmesh.protocol.values import CellKind
+from tests.support.open_bugs import PromiseMissedError, expect_miss
 
 
 @pytest.mark.parametrize("readers", [["ben"], ["ben", "cho"]], ids=str)
-def test_wiped_readers_show_a_replayed_status_until_they_hear_the_mesh(start_mesh, readers):
+@expect_miss("journal/bug-replay-shows-old-value.md")
+def test_wiped_readers_show_no_replayed_status(start_mesh, readers):
     """They have the inputs of readers that were wiped at the time of the recording."""
     mesh = start_mesh(duration_s=1500)
     frames = mesh.capture_frames()
@@ -28,7 +30,7 @@ def test_wiped_readers_show_a_replayed_status_until_they_hear_the_mesh(start_mes
         for reader in readers:
             mesh.inject_frame(reader, frame.payload)
     mesh.advance(180)
-    assert mesh.read_cell("ben", "ana", CellKind.STATUS).value == "old"
+    replayed = mesh.read_cell("ben", "ana", CellKind.STATUS)
     mesh.apply_action("heal")
 
     def shows_current_status():
@@ -36,9 +38,12 @@ def test_wiped_readers_show_a_replayed_status_until_they_hear_the_mesh(start_mes
         return copy is not None and copy.value == "new"
 
     mesh.wait_until(shows_current_status, 120)
+    if replayed is not None:
+        assert replayed.value == "old"
+        raise PromiseMissedError(f"{replayed=}")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/promise-review.md: a member can forge cells")
+@expect_miss("journal/promise-review.md: a member can forge cells")
 def test_reader_shows_no_status_that_another_member_has_forged(start_mesh):
     mesh = start_mesh()
     mesh.apply_action("crash", ["ana"])
@@ -47,4 +52,9 @@ def test_reader_shows_no_status_that_another_member_has_forged(start_mesh):
     forged = Cell(mesh.get_index("ana"), STATUS, stamp, "forged")
     forger._state.merge_record(forged, forger._now_us, forger._now_us)
     mesh.advance(300)
-    assert mesh.read_cell("ben", "ana", CellKind.STATUS) is None
+    copy = mesh.read_cell("ben", "ana", CellKind.STATUS)
+    findings = {(each.kind, each.owner) for each in mesh.finish().violations}
+    assert findings <= {("unstored_value", "ana"), ("late_gone", "ana")}
+    if copy is not None:
+        assert copy.value == "forged"
+        raise PromiseMissedError(f"{copy=}")

@@ -1,7 +1,6 @@
 """A crew with its own tree, whose only link to the mesh ends at a radio that does not relay."""
 
 import math
-from contextlib import suppress
 from itertools import combinations
 
 import pytest
@@ -10,12 +9,18 @@ from cellmesh.scenario.model import Link, Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from tests.support.inbox import read_texts
+from tests.support.open_bugs import (
+    check_limit,
+    expect_miss,
+    finish_without_violation,
+    measure_wait_s,
+)
 from tests.support.small_mesh import wait_for_non_relay
 
 VALLEY, CREW = ["peak-0", "peak-1", "base", "near"], [f"crew-{index}" for index in range(4)]
 
 
-def start_groups(valley, crew, seed, margin_db):
+def start_groups(valley, crew, seed, margin_db, output_directory=None):
     """Return two groups whose only link, of `margin_db`, is between "near" and "crew-0"."""
     names = valley + crew
     nodes = [
@@ -30,29 +35,34 @@ def start_groups(valley, crew, seed, margin_db):
         Link(*map(names.index, pair), 153.5 - margins_db.get(pair, -math.inf))
         for pair in combinations(names, 2)
     )
-    return Simulation(RunSetup(Scenario("crew", Settings(seed=seed), tuple(nodes), links=links)))
+    scenario = Scenario("crew", Settings(seed=seed, duration_s=1600), tuple(nodes), links=links)
+    return Simulation(RunSetup(scenario), output_directory)
 
 
-def is_delivered_after_heal(seed, partition_start_s, timeout_s):
-    mesh = start_groups(VALLEY, CREW, seed, 10)
+def measure_delay_after_heal_s(output_directory, seed, partition_start_s):
+    """Return None after 900 s."""
+    mesh = start_groups(VALLEY, CREW, seed, 10, output_directory / str(seed))
     mesh.advance(partition_start_s)
     mesh.apply_action("partition", CREW)
     mesh.advance(400)
     mesh.apply_action("heal")
     mesh.send_message(CREW[-1], "base", "help")
-    with suppress(TimeoutError):
-        mesh.wait_until(lambda: read_texts(mesh, "base"), timeout_s, 5)
-    return read_texts(mesh, "base") == ["help"]
+    delay_s = measure_wait_s(mesh, lambda: read_texts(mesh, "base") == ["help"], 900, 5)
+    finish_without_violation(mesh)
+    return delay_s
 
 
 @pytest.mark.parametrize("partition_start_s", [0, 300])
-def test_crew_joins_the_mesh_through_a_radio_that_does_not_relay(partition_start_s):
-    assert all(is_delivered_after_heal(seed, partition_start_s, 900) for seed in range(1, 5))
+def test_crew_joins_the_mesh_through_a_radio_that_does_not_relay(tmp_path, partition_start_s):
+    for seed in range(1, 5):
+        assert measure_delay_after_heal_s(tmp_path, seed, partition_start_s) is not None, f"{seed=}"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-crew-never-joins.md")
-def test_crew_joins_within_two_minutes():
-    assert all(is_delivered_after_heal(seed, 300, 120) for seed in range(1, 17))
+@expect_miss("journal/bug-crew-never-joins.md")
+def test_crew_joins_within_two_minutes(tmp_path):
+    check_limit(
+        [measure_delay_after_heal_s(tmp_path, seed, 300) for seed in range(1, 17)], 120, 450
+    )
 
 
 @pytest.mark.parametrize("seed", range(3, 7))

@@ -3,14 +3,18 @@
 import math
 from itertools import combinations, pairwise
 
-import pytest
-
 from cellmesh.protocol.wire.frames import Route, Update
 from cellmesh.scenario.model import Link, Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from tests.support.frame_loss import drop_frames
 from tests.support.inbox import read_texts
+from tests.support.open_bugs import (
+    check_limit,
+    expect_miss,
+    finish_without_violation,
+    measure_wait_s,
+)
 from tests.support.raw_text import create_raw_text
 
 
@@ -58,7 +62,7 @@ def test_repeater_leaves_a_parent_that_receives_none_of_its_turns():
     mesh.wait_until(lambda: mesh.get_node("east")._gossip._backbone.has_radio_parent(), 300)
 
 
-def start_one_way_mesh(power_dbm=36, uplink_margin_db=-11, seed=None):
+def start_one_way_mesh(power_dbm=36, uplink_margin_db=-11, seed=None, output_directory=None):
     """The repeaters send with 14 dB more, so "far" hears them at 3 dB, and they miss it by 11."""
     repeaters, near, far = range(3), 4, 5
     nodes = [
@@ -77,8 +81,9 @@ def start_one_way_mesh(power_dbm=36, uplink_margin_db=-11, seed=None):
         Link(*pair, 153.5 - margins_db.get(pair, -math.inf))
         for pair in combinations(range(len(nodes)), 2)
     )
-    scenario = Scenario("peaks", Settings(), tuple(nodes), links=links)
-    mesh = Simulation(RunSetup(scenario if seed is None else scenario.replace_seed(seed)))
+    scenario = Scenario("peaks", Settings(duration_s=1800), tuple(nodes), links=links)
+    scenario = scenario if seed is None else scenario.replace_seed(seed)
+    mesh = Simulation(RunSetup(scenario), output_directory)
     mesh.advance(400)
     return mesh
 
@@ -113,14 +118,15 @@ def test_retries_to_a_one_way_parent_carry_the_route(monkeypatch):
     mesh.wait_until(lambda: any({Update, Route} <= each for each in item_types), 30)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="journal/bug-radio-keeps-one-way-repeater.md"
-)
-def test_long_message_passes_one_way_repeaters_within_two_minutes_of_an_outage():
+@expect_miss("journal/bug-radio-keeps-one-way-repeater.md")
+def test_long_message_passes_one_way_repeaters_within_two_minutes_of_an_outage(tmp_path):
+    delays_s = []
     for seed in range(1, 5):
-        mesh = start_one_way_mesh(27, -5, seed)
+        mesh = start_one_way_mesh(27, -5, seed, tmp_path / str(seed))
         mesh.apply_action("partition", ["far"])
         mesh.advance(300)
         mesh.apply_action("heal")
         mesh.send_message("far", "base", create_raw_text(187))
-        mesh.wait_until(lambda mesh=mesh: read_texts(mesh, "base"), 120)
+        delays_s.append(measure_wait_s(mesh, lambda mesh=mesh: read_texts(mesh, "base"), 300))
+        finish_without_violation(mesh)
+    check_limit(delays_s, 120, 300)

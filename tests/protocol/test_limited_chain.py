@@ -17,6 +17,11 @@ from cellmesh.scenario.model import Link, Message, Node, NodeKind, RadioConfig, 
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from tests.support.frame_loss import drop_frames
+from tests.support.open_bugs import (
+    check_limit,
+    expect_miss,
+    finish_without_violation,
+)
 
 
 def start_chain(repeater_count):
@@ -154,7 +159,7 @@ def run_line_of_eight(output_directory, seed):
     messages = tuple(Message(time_s, 8, "radio-39", text) for time_s in range(1500, 3300, 300))
     settings = Settings(warmup_s=1400, duration_s=4500, radio=RadioConfig(max_duty_cycle=0.01))
     scenario = Scenario("line", settings, nodes, links=links, messages=messages).replace_seed(seed)
-    return Simulation(RunSetup(scenario), output_directory).finish().summary
+    return finish_without_violation(Simulation(RunSetup(scenario), output_directory))
 
 
 @pytest.mark.slow
@@ -165,6 +170,6 @@ def test_long_messages_cross_eight_limited_repeaters(tmp_path, seed):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/limited-airtime.md")
+@expect_miss("journal/limited-airtime.md")
 def test_long_messages_cross_eight_limited_repeaters_in_five_minutes(tmp_path):
-    assert run_line_of_eight(tmp_path, 1)["message_delay_s"]["p50"] <= 300
+    check_limit([run_line_of_eight(tmp_path, 1)["message_delay_s"]["p50"]], 300, 900)

@@ -2,13 +2,15 @@
 
 import random
 
-import pytest
-
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.scenario.model import Action, Event, Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from tests.support.detached_node import DetachedNode
+from tests.support.open_bugs import (
+    check_limit,
+    expect_miss,
+)
 
 
 def run_mesh(output_directory, roster_count, walk_in_count=0, idle_count=0):
@@ -33,12 +35,11 @@ def test_walk_ins_that_outnumber_the_roster_get_report_slots(tmp_path):
     assert result.summary["telemetry_staleness_s"]["p95"] <= 60
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The slots of radios that are off stay unused."
-)
+@expect_miss("The slots of radios that are off stay unused.")
 def test_idle_radios_on_the_roster_do_not_slow_the_others(tmp_path):
     result = run_mesh(tmp_path, roster_count=19, idle_count=200)
-    assert result.summary["telemetry_staleness_s"]["p95"] <= 60
+    assert (result.violations, result.stuck_copies) == ([], [])
+    check_limit([result.summary["telemetry_staleness_s"]["p95"]], 60, 160)
 
 
 def test_walk_in_whose_report_slot_is_too_late_sends_its_notice_in_extra_frames(start_mesh):

@@ -3,7 +3,12 @@
 import pytest
 
 from cellmesh.soak.case import draw_size_class
+from cellmesh.soak.findings import TIMING_KINDS
 from cellmesh.soak.search import CaseKey, evaluate_case
+from tests.support.open_bugs import (
+    check_limit,
+    expect_miss,
+)
 
 QUICK_SEEDS = [seed for seed in range(1, 17) if draw_size_class(seed).name in ("tiny", "small")]
 
@@ -15,10 +20,13 @@ def test_seed_breaks_no_promise(seed):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-slow-convergence-after-faults.md"
-)
+@expect_miss("journal/bug-slow-convergence-after-faults.md")
 def test_medium_meshes_converge():
-    """Over half of these cases fail, so they cannot all pass by chance."""
-    for seed in (each for each in range(1, 301) if draw_size_class(each).name == "medium"):
-        assert evaluate_case(CaseKey(seed)).findings == [], f"{seed=}"
+    """Over half of these cases are too slow, so they cannot all pass by chance."""
+    seeds = [each for each in range(1, 301) if draw_size_class(each).name == "medium"]
+    findings = {seed: evaluate_case(CaseKey(seed)).findings for seed in seeds}
+    wrong_answers = [
+        (seed, each) for seed in seeds for each in findings[seed] if each.kind not in TIMING_KINDS
+    ]
+    assert wrong_answers == []
+    check_limit([sum(map(bool, findings.values())) / len(seeds)], 0, 0.8)
