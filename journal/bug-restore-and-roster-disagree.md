@@ -8,6 +8,9 @@
 - **Fix:** It takes the backup's manifest and names. The addresses of later radios are retired, in manifest format 2. The revocations of the replaced
   databases go to `revocations.json`, which each node merges at its boot; the restore signs one for a radio that only `administrator.json` lists.
   The launcher gives out no address that the roster has.
+- **A model tester then found** two more. A revocation that a restore of 0.5.0 had undone was still in `administrator.json`, so the next revocation redid it.
+  The list of a format 1 file now yields to the node's roster, or to the databases. And a damaged `revocations.json` stopped every boot and its backup's restore.
+  It now stops only a node's first boot after a restore, for which it may be the only copy.
 - **Rejected:** Writing the revocations into the restored databases, which may be of a format that has none.
 - **Cost:** A restore also reads each database that it replaces. A mistaken revocation can no longer be undone in place.
 - **Tests:** `tests/live/test_restored_roster.py`, on a directory and two backups of 0.5.0.

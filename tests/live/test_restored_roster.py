@@ -75,6 +75,35 @@ def test_restore_in_place_keeps_the_revocation_and_undoes_the_rest(directory, lo
         assert list_node_names(directory) == ["ridge", "ana", "ben", "cho", "dev"]
 
 
+def test_revocation_that_the_released_restore_undid_stays_undone(directory, tmp_path):
+    shutil.move(directory / "administrator.json", tmp_path)
+    shutil.rmtree(directory)
+    run_command(directory, "restore", tmp_path / "before.zip")
+    shutil.copy(tmp_path / "administrator.json", directory)
+    with resume_mesh(directory) as mesh:
+        wait_for_contact(mesh)
+        with RosterClient(directory, "ana") as ana:
+            ana.revoke_radio("ben")
+        assert read_entries(mesh, "ana")["cho"].state == "member"
+    shutil.copy(tmp_path / "administrator.json", directory)
+    assert "stay revoked: ben\n" in run_command(directory, "restore", tmp_path / "before.zip")
+
+
+def test_damaged_revocations_file_stops_only_the_first_boot_after_a_restore(directory, tmp_path):
+    run_command(directory, "restore", tmp_path / "before.zip")
+    (directory / "revocations.json").write_text("{")
+    with pytest.raises(AssertionError, match="run `cellmesh restore` again"):
+        (mesh := resume_mesh(directory)).start()
+    mesh.stop()
+    assert "stay revoked: cho" in run_command(directory, "restore", tmp_path / "before.zip")
+    with mesh:
+        (directory / "revocations.json").write_text("{")
+        mesh.restart()
+        assert read_entries(mesh, "ben")["cho"].state == "revoked"
+        run_command(directory, "backup", tmp_path / "backup")
+    run_command(tmp_path / "new", "restore", tmp_path / "backup")
+
+
 def test_later_backup_is_restored_over_an_earlier_one(directory, tmp_path):
     for name in ("before.zip", "after.zip"):
         run_command(tmp_path / "standby", "restore", tmp_path / name)

@@ -24,6 +24,11 @@ class AdministratorFile(msgspec.Struct, frozen=True):
     names: dict[str, int] = {}
     format_version: int = FORMAT_VERSION
 
+    @property
+    def may_have_undone_revocations(self) -> bool:
+        """A restore by the release that wrote version 1 readmitted radios, and left the file."""
+        return self.format_version == 1
+
 
 def read_administrator_file(directory: DataDirectory) -> AdministratorFile:
     path = directory.path / ADMINISTRATOR_NAME

@@ -84,7 +84,7 @@ class RosterClient(NodeClient):
         """Rename a radio, replace its channels, or both."""
         channel_names = None if channels is None else tuple(channels)
         with lock_administrator_file(self._directory):
-            stored = read_administrator_file(self._directory)
+            stored = self._read_current_file()
             if roster_name is not None:
                 self._validate_unused_name(stored, roster_name, name)
             request = requests.SetRadio(stored.key, name, roster_name, channel_names)
@@ -97,7 +97,7 @@ class RosterClient(NodeClient):
     def revoke_radio(self, name: str) -> RosterEntry:
         """Exclude a radio for good, and replace the network key."""
         with lock_administrator_file(self._directory):
-            stored = read_administrator_file(self._directory)
+            stored = self._read_current_file()
             request = requests.RevokeRadio(stored.key, name, stored.revoked_addresses)
             entry = self._send_request(request, RosterEntry)
             addresses = tuple(sorted({*stored.revoked_addresses, entry.address}))
@@ -114,6 +114,13 @@ class RosterClient(NodeClient):
                 each for each in self.get_roster().entries if each.address == entry.address
             )
         return entry
+
+    def _read_current_file(self) -> AdministratorFile:
+        stored = read_administrator_file(self._directory)
+        if not stored.may_have_undone_revocations:
+            return stored
+        revoked = (each.address for each in self.get_roster().entries if each.state == "revoked")
+        return msgspec.structs.replace(stored, revoked_addresses=tuple(revoked))
 
     def _validate_unused_name(
         self, stored: AdministratorFile, name: str, subject_name: str | None

@@ -3,6 +3,7 @@
 Each node of the directory merges them into its records at its boot, whatever their format.
 """
 
+import logging
 from collections.abc import Iterable, Mapping
 from itertools import groupby
 from pathlib import Path
@@ -20,6 +21,8 @@ from cellmesh.versioned_json import decode_versioned_json
 
 FORMAT_VERSION = 1
 REVOCATIONS_NAME = "revocations.json"
+
+_logger = logging.getLogger(__name__)
 
 
 class _RevocationsFile(msgspec.Struct, frozen=True):
@@ -61,10 +64,20 @@ def write_revocations(directory: DataDirectory, versions: Iterable[Cell]) -> Non
 
 
 def compute_revocation_records(
-    directory_path: Path, public_key: bytes, records: Mapping[str, bytes]
+    directory_path: Path, public_key: bytes, records: Mapping[str, bytes], is_restored: bool
 ) -> dict[str, bytes]:
-    """Return the records that give a node the directory's revocations. `records` are converted."""
-    if not (kept := read_revocations(directory_path)):
+    """Return the records that give a node the directory's revocations. `records` are converted.
+
+    Only the first boot after a restore needs the file to be intact.
+    """
+    try:
+        kept = read_revocations(directory_path)
+    except StoreError as error:
+        if is_restored:
+            raise StoreError(f"{error}; run `cellmesh restore` again") from error
+        _logger.warning("%s; the node boots with the revocations of its database", error)
+        return {}
+    if not kept:
         return {}
     held = find_revocations(records)
     if not (new := {each for each in kept - held if is_version_authentic(public_key, each)}):

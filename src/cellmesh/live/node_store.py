@@ -138,7 +138,7 @@ class NodeStore(SqliteStore):
                 recovered_records[RESTORED_KEY] = msgspec.msgpack.encode(True)
             public_key = self._provisioning.network.administrator_public_key
             recovered_records |= compute_revocation_records(
-                self._directory.parent.parent, public_key, records
+                self._directory.parent.parent, public_key, records, is_restored
             )
         if is_new and recovered_records:
             recovered_records[RECORD_FORMAT_KEY] = msgspec.msgpack.encode(RECORD_FORMAT_VERSION)

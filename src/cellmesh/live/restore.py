@@ -23,7 +23,7 @@ from cellmesh.live.backup import (
     resolve_addresses,
 )
 from cellmesh.live.backup_archive import BackupArchive
-from cellmesh.live.kept_revocations import collect_addresses, find_revocations, read_revocations
+from cellmesh.live.kept_revocations import collect_addresses, find_revocations
 from cellmesh.live.legacy_watermark import get_watermark_path
 from cellmesh.live.mesh_directory import (
     KEYS_NAME,
@@ -137,13 +137,13 @@ def _run_restore(
     if is_whole_mesh and KEYS_NAME in archive.header.file_names:
         _verify_staged_mesh(archive, staging)
     versions = collect_revocations(directory, plan.manifest.mesh_id, addresses)
-    versions = keep_revocations(directory, versions | read_revocations(staging.path))
+    versions = keep_revocations(directory, staging, versions)
     replaced = _create_replaced_directory(directory)
     if is_whole_mesh:
         marker_path = directory.path / RESTORE_MARKER_NAME
         write_private_file(marker_path, b"")
         signed = restore_administrator_file(directory, staging, versions | restored_versions)
-        versions = keep_revocations(directory, signed)
+        versions = keep_revocations(directory, staging, signed)
         _replace_manifest(directory, staging, replaced, plan)
         _replace_mesh(directory, staging, replaced, addresses)
         result.later_gateway_names = restore_gateway_files(

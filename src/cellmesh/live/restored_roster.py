@@ -16,6 +16,7 @@ from cellmesh.client.directory import DataDirectory, Manifest
 from cellmesh.errors import InputError
 from cellmesh.live.backup import open_store_copy
 from cellmesh.live.kept_revocations import (
+    REVOCATIONS_NAME,
     collect_addresses,
     find_revocations,
     read_revocations,
@@ -26,6 +27,7 @@ from cellmesh.protocol.core.clock import MILLISECOND_US, MIN_CLOCK_US
 from cellmesh.protocol.core.records import Cell
 from cellmesh.protocol.core.revocations import sign_revocation
 from cellmesh.protocol.roster_interface import MAX_REVOKED_COUNT
+from cellmesh.storage.sqlite import DATABASE_NAME
 from cellmesh.storage.store import StoreError
 
 
@@ -41,15 +43,19 @@ def collect_revocations(
     return versions
 
 
-def keep_revocations(directory: DataDirectory, versions: set[Cell]) -> set[Cell]:
-    """Add `versions` to those that the directory's nodes take at their boot, and return all."""
+def keep_revocations(
+    directory: DataDirectory, staging: DataDirectory, versions: set[Cell]
+) -> set[Cell]:
+    """Add `versions` and the backup's to those that the nodes take at their boot. Return all."""
     with lock_administrator_file(directory):
-        stored: set[Cell] = set()
-        with contextlib.suppress(StoreError):  # The databases of the booted nodes have them too.
-            stored = read_revocations(directory.path)
+        for each in (directory, staging):
+            with contextlib.suppress(StoreError):  # The databases or the administrator have them.
+                versions = versions | read_revocations(each.path)
         if versions:
-            write_revocations(directory, stored | versions)
-    return stored | versions
+            write_revocations(directory, versions)
+        else:
+            (directory.path / REVOCATIONS_NAME).unlink(missing_ok=True)
+    return versions
 
 
 def restore_administrator_file(
@@ -63,6 +69,10 @@ def restore_administrator_file(
     if not (newest := restored or current):
         return set()
     files = [each for each in (restored, current) if each and each.key == newest.key]
+    if any(directory.path.glob(f"nodes/*/{DATABASE_NAME}")):  # Then those decide.
+        files = [each for each in files if not each.may_have_undone_revocations]
+    elif restored and restored.may_have_undone_revocations:
+        files.remove(restored)
     covered = collect_addresses(versions)
     addresses = covered.union(chain(*(each.revoked_addresses for each in files)))
     contents = AdministratorFile(
