@@ -171,8 +171,10 @@ def test_imported_place_follows_the_mesh_under_its_own_uid(tmp_path, server):
         wait_until(lambda: list_place_names(ana) == ["Wires"])
 
         server.accept_connection()  # The server has lost its markers.
+        # The gateway may hear of the node's change after this test has.
+        path = "detail/contact[@callsign='Wires']"
+        wait_until(lambda: server.wait_for_event(uid="m1").find(path) is not None)
         marker = server.wait_for_event(uid="m1", type="a-h-G")
-        assert marker.find("detail/contact").get("callsign") == "Wires"
         ana.set_place("Wires", [(39.375, -121.02)])
         wait_until(lambda: server.wait_for_event(uid="m1").find("point").get("lat") == "39.375")
 

@@ -94,7 +94,7 @@ def assert_partial_history(directory):
 
 def start_distributed_run(start_command, *arguments):
     launcher = start_command(*arguments, "--listen", "127.0.0.1:0", "--hosts", "2")
-    address = launcher.stdout.readline().split()[-1]
+    address = next(line for line in launcher.stdout if "127.0.0.1:" in line).split()[-1]
     return launcher, address
 
 
