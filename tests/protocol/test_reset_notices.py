@@ -327,3 +327,12 @@ def test_gap_before_an_earlier_message_with_a_higher_number_reveals_a_restore(an
         "gap 0-2",
         "earlier (order unknown)",
     ]
+
+
+def test_attached_header_that_starts_a_boot_brings_the_notice(ana, ben, dee):
+    ben.merge_records(ana.write_status("on scene"))
+    ana.wipe().receive_all(ben)
+    ana.state.note_alive([dee.address], ana.now_us, ana.now_us)
+    assert ana.send_message("dee", "waits for the key").body is None
+    assert ben.receive_frame(ana, [ana.send_message("#all", "later")])
+    assert ben.take_inbox_entries() == ["reset", "later"]

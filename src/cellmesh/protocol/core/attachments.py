@@ -8,7 +8,9 @@ MAX_PREDECESSOR_COUNT = 8  # Each attached header adds about 8 bytes to every se
 
 
 def list_message_attachments(store: RecordStore, message: Message) -> tuple[Record, ...]:
-    return *_list_loss_notices(store, message), *_list_unsealed_headers(store, message)
+    headers = _list_unsealed_headers(store, message)
+    notices = (cell for each in (*headers, message) for cell in _list_loss_notices(store, each))
+    return *dict.fromkeys(notices), *headers
 
 
 def _list_loss_notices(store: RecordStore, message: Message) -> list[Cell]:
