@@ -21,3 +21,6 @@ its tiles, which no reader can notice afterwards; the manual says so. A missing 
 50 m is not detected in a file without a nodata value.
 
 **Tests:** tests/scenario/test_elevation_declarations.py.
+
+**The first fix broke stored data.** A model tester found that a mesh, backup or run of 0.5.0 no longer opened if its file had an unknown unit, or a sea at 0 m
+and a border of zeros. A stored scenario that fails the new checks is now read as its release read it: `test_stored_scenario_with_an_unknown_unit_opens_as_its_release_read_it`.

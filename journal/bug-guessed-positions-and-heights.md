@@ -20,3 +20,6 @@ Comparing a height with the terrain, which a flat scenario lacks.
 **Cost:** Delaware and New Jersey need `18 north`. A summit under 45 m is still read as a mast.
 
 **Tests:** tests/scenario/test_ambiguous_input.py, `test_distant_candidates_are_refused`.
+
+**The first fix refused titles with dates or frequencies,** as a model tester found. Only numbers within 3 degrees of a node now count as a position:
+`test_title_with_dates_or_frequencies_is_no_position`.

@@ -10,6 +10,12 @@ from cellmesh.protocol.core.store import MAX_ROW_LOG_SIZE
 from cellmesh.protocol.effects import GoneWithdrawn
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.values import CellKind
+from tests.support.open_bugs import (
+    check_limit,
+    expect_miss,
+    finish_without_violation,
+    measure_wait_s,
+)
 
 
 def restart_node(mesh, node, *disk_actions):
@@ -255,3 +261,16 @@ def test_boots_shorter_than_the_catch_up_time_count_toward_the_timeout(ana, ben,
         timeline.advance(121)
         states.append(ben.view_owner(ana).state)
     assert states == [OwnerState.CATCHING_UP] * 7 + [OwnerState.GONE] * 2
+
+
+@expect_miss("journal/bug-rebooting-reader-never-reports-gone.md")
+def test_reader_that_was_off_reports_a_dead_radio_once_it_has_caught_up(start_mesh):
+    mesh = start_mesh(duration_s=2400)
+    mesh.apply_action("crash", ["ana", "ben"])
+    mesh.advance(1000)
+    mesh.apply_action("start", ["ben"])
+    mesh.advance(1)
+    wait_s = measure_wait_s(mesh, lambda: get_state(mesh) is not OwnerState.CATCHING_UP, 1000)
+    assert get_state(mesh) is OwnerState.GONE
+    finish_without_violation(mesh)
+    check_limit([wait_s], 300, 900)

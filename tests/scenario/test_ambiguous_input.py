@@ -96,6 +96,12 @@ def test_single_distant_fix_of_a_slow_track_is_a_spike(northings_m, expected):
     assert find_jumps(track) == (expected, [])
 
 
+@pytest.mark.parametrize("title", ["Season 01.06.2026 - 30.09.2026", "On 906.875 / 915.125 MHz"])
+def test_title_with_dates_or_frequencies_is_no_position(title, create_directory):
+    text = f"{title}\nname,kind,lat,lon\nanna,handheld,39.3,-121\nben,handheld,39.31,-121\n"
+    assert len(load_scenario(create_directory({"nodes.csv": text})).nodes) == 2
+
+
 @pytest.mark.parametrize("template", ["{row}\n{table}", "{table}\n{row}\n{table}"])
 def test_row_that_may_be_a_node_or_a_title_is_refused(template, create_directory):
     table = "name,kind,lat,lon\nanna,handheld,39.3,-121\n"

@@ -73,6 +73,14 @@ def test_key_that_contradicts_the_file_is_refused(tmp_path):
         load_scenario(tmp_path)
 
 
+def test_stored_scenario_with_an_unknown_unit_opens_as_its_release_read_it(tmp_path):
+    write_plain(tmp_path, 700, "elevation")
+    with pytest.raises(InputError, match="elevation_unit"):
+        load_scenario(tmp_path)
+    terrain = load_written_scenario(tmp_path).settings.terrain
+    assert set(decode_elevations(terrain).elevations_m.flat) == {700}
+
+
 @pytest.mark.parametrize(
     ("elevation_m", "meaning", "expected_m"), [(-80, "land", -80), (-3000, "water", 0)]
 )

@@ -216,7 +216,8 @@ def _validate_grid(grid: ElevationGrid, nodes: Sequence[Node], is_stored: bool) 
         raise InputError(
             f"the area between the nodes has cells without an elevation (void_count="
             f"{voids.shape[1]:,}), the first at {latitude:.5f},{longitude:.5f}; "
-            "use a void-filled file that covers all nodes, and lacks no tile"
+            "use a void-filled file that covers all nodes, and lacks no tile; if the cells are "
+            "a sea at 0 m, declare another void marker with `rio edit-info FILE --nodata -9999`"
         )
     if is_stored:
         return

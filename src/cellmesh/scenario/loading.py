@@ -103,7 +103,14 @@ def read_files(
                 with errors.capture_error():
                     scenario = replace(scenario, **{stem: read_rows(paths[stem], lookup)})
     errors.raise_errors()
-    validate_terrain(scenario, files.elevation_paths, is_stored)
+    try:
+        validate_terrain(scenario, files.elevation_paths, is_stored)
+    except InputError:
+        if not (is_stored and (terrain := scenario.settings.terrain)):
+            raise
+        settings = replace(scenario.settings, terrain=replace(terrain, is_unchecked=True))
+        scenario = replace(scenario, settings=settings)
+        validate_terrain(scenario, files.elevation_paths, is_stored)
     return scenario, own_duration_s
 
 

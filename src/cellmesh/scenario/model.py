@@ -146,6 +146,7 @@ class ElevationFile:
     content: bytes = field(repr=False)
     elevation_unit: str = ""  # For a file that declares none.
     below_sea_level: BelowSeaLevel | None = None  # Without it, no path may cross such a cell.
+    is_unchecked: bool = False  # If stored: an unknown unit is metres, and no zero is a void.
 
 
 @dataclass(frozen=True, slots=True)

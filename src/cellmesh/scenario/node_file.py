@@ -61,6 +61,7 @@ NODE_SCHEMA = Schema(
 )
 ANTENNA_HEIGHT_RANGE_M = (0.1, 999)
 MAX_UNQUALIFIED_HEIGHT_M = 45  # Few masts are higher, and few summits lower.
+MAX_TITLE_OFFSET_DEGREES = 3
 SITE_HEIGHT_RANGE_M = (0, 3000)
 ANTENNA_GAIN_RANGE_DBI = (-30, 30)
 TX_POWER_RANGE_DBM = (limits.MIN_TX_POWER_DBM, limits.MAX_TX_POWER_DBM)
@@ -174,6 +175,18 @@ def remove_distant_nodes(entries: list[NodeEntry]) -> list[LocatedError]:
     return errors
 
 
+def has_nearby_position(text: str, entries: list[NodeEntry]) -> bool:
+    """Dates and frequencies also form pairs of decimals, but not near a node's coordinates."""
+    numbers = [float(each.replace(",", ".")) for each in re.findall(r"\d+[.,]\d+", text)]
+    return bool(COORDINATE_PAIR_PATTERN.search(text)) and any(
+        all(
+            any(abs(number - abs(angle)) < MAX_TITLE_OFFSET_DEGREES for number in numbers)
+            for angle in entry.node.coordinates
+        )
+        for entry in entries
+    )
+
+
 def read_node_entries(
     path: Path, default_kind: NodeKind | None, is_stored: bool = False
 ) -> list[NodeEntry]:
@@ -197,7 +210,7 @@ def read_node_entries(
         if not row.get_text("kind") and not default_kind:
             without_kind.append(row.location)
     for row in table.title_rows:
-        if COORDINATE_PAIR_PATTERN.search(text := " ".join(row.cells)) and "(" not in text:
+        if "(" not in (text := " ".join(row.cells)) and has_nearby_position(text, entries):
             table.errors.add_error(
                 row.location,
                 f"{quote_value(text.strip())} may be a node or a title; put a node's values in "

@@ -18,7 +18,7 @@ from rasterio.errors import NotGeoreferencedWarning, RasterioError
 
 from cellmesh.errors import InputError
 from cellmesh.scenario.elevation_grid import DecodedRaster
-from cellmesh.scenario.elevation_units import UNIT_ADVICE, UNITS_M, resolve_unit
+from cellmesh.scenario.elevation_units import UNIT_ADVICE, UNITS_M, parse_unit, resolve_unit
 from cellmesh.scenario.geometry import METRES_PER_DEGREE, compute_distance_m
 from cellmesh.scenario.limits import ELEVATION_RANGE_M, MAX_ELEVATION_CELL_COUNT, MIN_SEA_FLOOR_M
 from cellmesh.scenario.model import BelowSeaLevel, ElevationFile
@@ -49,7 +49,10 @@ def read_elevations_m(dataset: rasterio.DatasetReader, file: ElevationFile) -> N
             f"the file is an image (band_count={len(bands)}, type={dataset.dtypes[0]}); "
             "expected one band of elevations, not a map or a hillshade"
         )
-    unit = resolve_unit((dataset.units[0] or "").strip(), file.elevation_unit)
+    unit_text, configured_unit = (dataset.units[0] or "").strip(), file.elevation_unit
+    if file.is_unchecked and unit_text and not parse_unit(unit_text):
+        configured_unit = configured_unit or "m"
+    unit = resolve_unit(unit_text, configured_unit)
     if not unit and dataset.crs.is_projected and dataset.crs.linear_units_factor[1] != 1:
         raise InputError(
             f"the coordinates have linear_units={dataset.crs.linear_units!r}, and the elevations "
@@ -61,7 +64,7 @@ def read_elevations_m(dataset: rasterio.DatasetReader, file: ElevationFile) -> N
     unit_m = UNITS_M[unit or "m"] * (-1 if is_depth else 1)
     values *= dataset.scales[0] * unit_m
     values += dataset.offsets[0] * unit_m
-    if dataset.nodata is None and has_missing_tile(values, is_zero):
+    if dataset.nodata is None and not file.is_unchecked and has_missing_tile(values, is_zero):
         is_void |= is_zero
     is_land = file.below_sea_level is BelowSeaLevel.LAND
     is_void |= values < (ELEVATION_RANGE_M[0] if is_land else MIN_SEA_FLOOR_M)
