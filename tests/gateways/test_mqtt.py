@@ -191,12 +191,12 @@ def test_request_survives_a_kill_while_the_node_is_down(stub_node, gateway, clie
 def test_request_stays_with_the_broker_until_it_is_on_disk(stub_node, gateway, client):
     path = stub_node.data_directory / "gateways" / "mqtt-0.sqlite"
     stub_node.stop()
-    path.unlink()
-    path.mkdir()
+    (link := path.with_name("link")).symlink_to(path.parent)
+    link.replace(path)  # In one step, or the gateway would create the file again.
     client.publish("send", {"recipient": "ana", "text": "kept"})
     gateway.wait_for_log("a request could not be stored")
     gateway.kill()
-    path.rmdir()
+    path.unlink()
     stub_node.start()
     gateway.start()
     wait_until(lambda: list_sent_texts(stub_node) == ["kept"])
