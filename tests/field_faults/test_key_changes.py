@@ -12,6 +12,7 @@ from cellmesh.protocol.interface import OwnerState
 from cellmesh.scenario.model import Link, Node, NodeKind, RadioConfig, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
+from cellmesh.soak.findings import TIMING_KINDS
 from cellmesh.soak.search import CaseKey, evaluate_case
 from tests.field_faults.test_roster import change_roster, view_roster, wait_for_text
 
@@ -120,7 +121,7 @@ class RosterLagError(AssertionError):
 def test_entry_that_a_chain_missed_is_repaired_during_a_backlog():
     key = CaseKey(9100096, is_fire_day=True, has_roster_changes=True)
     findings = {each.kind: each for each in evaluate_case(key).findings}
-    assert not findings.keys() & {"unsigned_roster_change", "version_regression", "false_gone"}
+    assert findings.keys() <= TIMING_KINDS | {"message_stalled"}  # That is the backlog.
     if lag := findings.get("roster_not_converged"):
         assert lag.description.count("'channels'") == 1 and "revocation" not in lag.description
         raise RosterLagError(lag.description)
