@@ -5,6 +5,7 @@ import random
 import msgspec
 import pytest
 
+from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.core.records import FORK, LOSS, MEMBER, Receipt
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.values import RING_SIZE, MessageId
@@ -338,3 +339,23 @@ def test_upgraded_records_have_a_format_that_earlier_releases_refuse():
     """0.4.0 and 0.5.0 both read the formats up to 7."""
     records = Core("ana", records=convert_to_format_7(Core("ana"))).records
     assert msgspec.msgpack.decode(records["format"]) > 7
+
+
+class NeedlessGapError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=NeedlessGapError, reason="journal/conversion.md")
+def test_reader_waits_for_a_converted_message_while_its_sender_is_heard(create_values):
+    ana, ben = Core("ana", create_values({1: ["ben"] * 3})), Core("ben")
+    first, missing, last = ana.list_messages()
+    entries = ben.merge_records(first, last, ana.state.store.cells[LOSS][0])
+    for time_us in range(0, 600 * SECOND_US, 10 * SECOND_US):
+        ben.state.note_contact(0, 1, time_us, time_us)
+        for request in ben.state.list_missing_messages(0, False):
+            ben.state.note_lacked_elsewhere(request, time_us)
+        ben.state.review_timeouts(time_us)
+    entries += ben.merge_records(missing)
+    assert entries in (["1.1", "1.2", "1.3"], ["1.1", "gap 2-2", "1.3", "1.2 (late)"])
+    if "gap 2-2" in entries:
+        raise NeedlessGapError(entries)
