@@ -66,14 +66,13 @@ def test_tak_keeps_its_queue_and_its_imported_place(tmp_path, mesh):
         assert "Snag" not in [each.place.name for each in ana.list_places()]
 
 
-@pytest.mark.parametrize(("call_id", "is_active"), [(None, False), ("0000002a-1", True)])
-def test_stored_call_ends_by_a_clear_of_that_release_but_not_by_another_calls(
-    tmp_path, call_id, is_active
-):
+@pytest.mark.parametrize("call_id", [None, "0000002a-1"])
+@pytest.mark.parametrize(("epoch", "is_active"), [(2**40, False), (-1, True)])
+def test_stored_call_ends_by_a_later_version_only(tmp_path, call_id, epoch, is_active):
     with tarfile.open(ARCHIVE_PATH) as archive:
         archive.extractall(tmp_path, filter="data")
     feed = Feed(BridgeStore(tmp_path / "mesh" / "gateways" / "tak-1.sqlite", lambda: True))
-    cell = Cell(Emergency(False, "", call_id), Version(2**40, 7, 1), 30)
+    cell = Cell(Emergency(False, "", call_id), Version(epoch, 7, 1), 30)
     CallTracker(feed).record_view(create_view(2, "ben", emergency=cell), None, lambda cell: None)
     assert feed.get_item(Alert, "alert/ben").is_active == is_active
 

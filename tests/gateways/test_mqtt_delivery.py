@@ -8,8 +8,12 @@ import pytest
 from msgspec.structs import replace
 
 from cellmesh.client.model import LateCells
+from cellmesh.gateways.bridge.bridge import Bridge
 from cellmesh.gateways.bridge.items import ServerContact
 from cellmesh.gateways.bridge.store import BridgeStore
+from cellmesh.gateways.follower import locate_node
+from cellmesh.gateways.mqtt.connection import Publication
+from cellmesh.gateways.mqtt.deliveries import DeliveryLog
 from tests.support.live_mesh import wait_until
 from tests.support.mqtt_client import MqttClient
 from tests.support.scripted_servers import ScriptedBroker, encode_publication
@@ -84,6 +88,39 @@ def test_full_disk_delays_only_the_acknowledgement(stub_node, broker, gateway):
     broker.accept_connection(True, encode_request("One more engine", 1, is_duplicate=True))
     wait_until(lambda: broker.acknowledged_ids)
     assert len({each.idempotency_key for each in list_sent_messages(stub_node, broker)}) == 1
+
+
+def test_each_request_of_a_full_disk_keeps_its_key_across_kills(stub_node, broker, gateway):
+    texts = ["Hold", "Move", "Evacuate"]
+    repeats = [encode_request(text, index, True) for index, text in enumerate(texts, 1)]
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.prlimit(gateway.process.pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    broker.send_data(b"".join(encode_request(text, index) for index, text in enumerate(texts, 1)))
+    wait_until(lambda: len(stub_node.sent_messages) == 3)
+    gateway.kill()
+    broker.is_confirming = False
+    gateway.start()
+    broker.accept_connection(True, repeats[0])  # The gateway stores only the first.
+    wait_until(lambda: broker.acknowledged_ids)
+    gateway.kill()
+    broker.is_confirming = True
+    gateway.start()
+    broker.accept_connection(True, *repeats)
+    wait_until(lambda: 3 in broker.acknowledged_ids)
+    assert len({each.idempotency_key for each in list_sent_messages(stub_node, broker)}) == 3
+
+
+@pytest.mark.parametrize("is_disk_full", [False, True])
+def test_equal_publication_after_a_removal_gets_a_new_id(stub_node, is_disk_full):
+    bridge = Bridge(locate_node(stub_node.data_directory, "base"), "mqtt")
+    log, request_ids = DeliveryLog(bridge), set()
+    for _ in range(3):
+        delivery, _ = log.record_publication(Publication("send", b"{}", 1, False, False))
+        request_ids.add(delivery.request_id)
+        log.remove_deliveries([delivery])
+        if not is_disk_full:
+            assert bridge.save_state()
+    assert len(request_ids) == 3
 
 
 def test_only_a_request_from_the_outage_is_labelled_as_delayed(stub_node, broker):

@@ -7,7 +7,8 @@ import pytest
 from meshtastic.protobuf.portnums_pb2 import PortNum
 from msgspec.structs import replace
 
-from cellmesh.client.model import LateCells
+from cellmesh.client.model import Call, LateCells
+from cellmesh.gateways.meshtastic.schema import ONLY_NODES_CONFIG_ID
 from tests.support.gateways import run_gateway
 from tests.support.live_mesh import LiveMesh, wait_until
 from tests.support.meshtastic_client import Error, open_client
@@ -145,3 +146,71 @@ def test_meshtastic_clear_that_waited_spares_a_later_call(tmp_path):
         client.send_packet(b"/sos clear")
         assert client.read_routing()[2] == Error.NONE
         assert not ana.get_node("ana").emergency.value.active
+
+
+@pytest.mark.parametrize("has_ended_call", [False, True])
+def test_meshtastic_clear_without_an_active_call_is_refused(stub_node, has_ended_call):
+    """Such is the view of a node whose empty or old disk lacks the call that other radios hold."""
+    if has_ended_call:
+        view = add_emergency(stub_node.views[0], 1, "last month")
+        stub_node.set_view(add_emergency(view, 2, "", active=False))
+    with (
+        run_gateway("meshtastic", stub_node.data_directory, "base") as gateway,
+        open_client(gateway) as client,
+    ):
+        client.read_handshake()
+        client.send_packet(b"/sos clear")
+        assert client.read_routing()[2] == Error.BAD_REQUEST
+
+
+def test_meshtastic_alert_and_end_keep_their_packet_ids_across_a_restart(stub_node):
+    packet_ids = []
+    for _ in range(2):
+        with (
+            run_gateway("meshtastic", stub_node.data_directory, "base") as gateway,
+            open_client(gateway) as client,
+        ):
+            client.read_handshake(ONLY_NODES_CONFIG_ID)  # A phone app never confirms a read.
+            if not packet_ids:
+                stub_node.set_view(add_emergency(stub_node.views[1], 1, "trapped"))
+            packet_ids.append(client.read_packet(PortNum.ALERT_APP).id)
+            assert packet_ids[-1] == packet_ids[0]
+            stub_node.set_view(add_emergency(stub_node.views[1], 2, "", active=False))
+            messages = client.read_until(lambda each: b"cleared" in each.packet.decoded.payload)
+            packet_ids.append(messages[-1].packet.id)
+    assert packet_ids[:2] == packet_ids[2:] and packet_ids[0] != packet_ids[1]
+
+
+def test_omitted_call_ends_but_a_lost_one_stays_active(stub_node, broker):
+    def set_calls(*numbers, omitted_count):
+        calls = tuple(Call(f"7-{each}", f"call {each}", False) for each in numbers)
+        stub_node.set_view(replace(original, calls=calls, omitted_call_count=omitted_count))
+
+    original = stub_node.views[1]
+    with (
+        ScriptedTakServer() as server,
+        BridgeGateway("tak", stub_node.data_directory, "base", server.url),
+        MqttClient(broker, "m") as mqtt_client,
+        start_mqtt_gateway(stub_node, broker),
+        run_gateway("meshtastic", stub_node.data_directory, "base") as gateway,
+        open_client(gateway) as client,
+    ):
+        server.accept_connection()
+        client.read_handshake()
+        stub_node.set_view(add_emergency(original, 1, "first"))
+        read_alert(client)
+        mqtt_client.wait_for_json("nodes/ana/calls/7-1", active=True)
+        wait_until(lambda: list_tak_texts(server) == ["first"])
+
+        set_calls(19, omitted_count=2)
+        server.wait_for_chat('call "first" of ana has ended')
+        mqtt_client.wait_for_json("nodes/ana/calls/7-1", active=False)
+        assert read_alert(client).endswith("It has ended.")
+
+        stub_node.set_view(add_emergency(stub_node.views[1], 20, "lost"))
+        read_alert(client)
+        mqtt_client.wait_for_json("nodes/ana/calls/7-20", active=True)
+        set_calls(19, 21, omitted_count=2)
+        assert read_alert(client).endswith("It has made another call.")
+        mqtt_client.wait_for_json("nodes/ana/calls/7-21", active=False)
+        mqtt_client.wait_for_json("nodes/ana/calls/7-20", active=True)

@@ -1,6 +1,7 @@
 """What TAK users get after an outage, and what the gateway makes of real clients' events."""
 
 import re
+import secrets
 import shutil
 import subprocess
 
@@ -11,13 +12,17 @@ from msgspec.structs import replace
 from cellmesh.client import requests
 from cellmesh.client.model import LateCells
 from cellmesh.errors import InputError
+from cellmesh.gateways.bridge.bridge import open_bridge
+from cellmesh.gateways.bridge.items import Request
+from cellmesh.gateways.follower import locate_node
 from cellmesh.gateways.presentation import compute_centre
+from cellmesh.gateways.tak import alerts
 from cellmesh.gateways.tak.parsing import get_timestamp, is_map_item, parse_place
 from cellmesh.scenario.geometry import compute_distance_m
 from tests.support.live_mesh import LiveMesh, wait_until
 from tests.support.scripted_servers import ScriptedTakServer
 from tests.support.servers import BridgeGateway, Taky, find_program, write_certificate
-from tests.support.stub_node import create_place_cell, remove_cells
+from tests.support.stub_node import add_emergency, create_place_cell, remove_cells
 from tests.support.tak_user import TakUser, format_event
 
 ALERT_DETAIL = '<link uid="u" relation="p-p"/><emergency type="911 Alert">Dana</emergency>'
@@ -138,6 +143,85 @@ def test_alert_after_an_outage_or_with_a_first_position_is_no_repeat(stub_node, 
         server.send_events(format_event("u-9-1-1", "b-a-o-tbl", ALERT_DETAIL, (39.5, -121)))
         wait_until(lambda: "39.5" in stub_node.sent_messages[-1].text)
     assert len(stub_node.sent_messages) == 3
+
+
+@pytest.mark.parametrize("max_urgent_count", [0, 6])
+def test_position_updates_leave_the_urgent_limit_to_new_alerts(
+    stub_node, monkeypatch, max_urgent_count
+):
+    """An update is urgent only if the alert has yet to raise an alarm."""
+
+    def send_alert(uid, latitude):
+        count = len(stub_node.sent_messages)
+        event = format_event(uid, "b-a-o-tbl", ALERT_DETAIL, (latitude, -121))
+        receiver.handle_alert(etree.fromstring(set_year(event, 2000 + count).encode()))
+        wait_until(lambda: all(each.state != "queued" for each in bridge.feed.list_items(Request)))
+        return stub_node.sent_messages[count].urgent
+
+    monkeypatch.setattr(alerts, "MIN_UPDATE_INTERVAL_S", 0)
+    stub_node.max_urgent_count = max_urgent_count
+    with open_bridge(locate_node(stub_node.data_directory, "base"), "tak") as bridge:
+        receiver = alerts.AlertReceiver(bridge, "#all")
+        flags = [send_alert("u-9-1-1", 39)]
+        stub_node.max_urgent_count = 6
+        flags += [send_alert("u-9-1-1", 39 + index / 100) for index in range(1, 8)]
+        assert send_alert("v-9-1-1", 38)
+    assert flags == [index == (0 if max_urgent_count else 1) for index in range(8)]
+
+
+def test_confirmation_says_that_an_alert_over_the_limit_raised_no_alarm(stub_node, server):
+    stub_node.max_urgent_count = 0
+    with start_gateway(stub_node, server):
+        server.accept_connection()
+        server.send_events(format_event("u-9-1-1", "b-a-o-tbl", ALERT_DETAIL, (39, -121)))
+        wait_until(lambda: stub_node.sent_messages)
+        stub_node.set_message_state(0, "acknowledged")
+        server.wait_for_chat("raises no new alarm")
+
+
+@pytest.mark.parametrize("is_gateway_restarted", [False, True])
+def test_call_that_ended_during_a_users_absence_alarms_only_that_user(
+    stub_node, taky, is_gateway_restarted
+):
+    def set_call(sequence, text):
+        stub_node.set_view(add_emergency(stub_node.views[1], sequence, text, active=bool(text)))
+
+    def list_alert_types(user):
+        """Report, and return the alerts up to the reply to a later request."""
+        user.report_position(39.5, -121.5)
+        for _ in range(2):  # The first reply may precede the alerts of its own batch.
+            user.send_gateway_chat(f"delete {(name := secrets.token_hex(4))}")
+            user.wait_for_chat(name)
+        return [each.etype for each in user.events if each.etype.startswith("b-a-o")]
+
+    def refuse_deletion(request):
+        if isinstance(request, requests.DeletePlace):
+            raise InputError("no such place")
+
+    stub_node.handle_request = refuse_deletion
+    set_call(1, "last month")
+    set_call(2, "")
+    with start_gateway(stub_node, taky) as gateway, TakUser(taky, "Eli") as witness:
+        witness.wait_for_marker("ana")
+        with TakUser(taky) as user:
+            assert "b-a-o-tbl" not in list_alert_types(user)
+        set_call(3, "trapped")
+        witness.wait_for_marker("ana-Alert", "trapped")
+        list_alert_types(witness)
+        set_call(4, "")
+        witness.wait_for_chat('"trapped" of ana has ended')
+        alert_count = list_alert_types(witness).count("b-a-o-tbl")
+        if is_gateway_restarted:
+            gateway.stop()
+            gateway.start()
+            witness.wait_for_chat("The gateway was disconnected")
+        with TakUser(taky) as user, TakUser(taky, "Fay") as new_user:
+            event = user.wait_for_marker("ana-Alert", "trapped")
+            assert (event.point.lat, event.point.lon) == (39.41, -121.02)
+            types = list_alert_types(user)
+            assert (types.count("b-a-o-tbl"), types[-1]) == (1, "b-a-o-can")
+            assert "b-a-o-tbl" not in list_alert_types(new_user)
+        assert list_alert_types(witness).count("b-a-o-tbl") == alert_count
 
 
 def test_broadcast_with_a_translated_room_name_is_sent(stub_node, server):

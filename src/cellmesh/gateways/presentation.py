@@ -3,6 +3,8 @@
 import math
 import re
 import time
+from collections.abc import Iterable
+from itertools import takewhile
 from statistics import fmean
 
 from cellmesh.client.model import (
@@ -80,6 +82,17 @@ def get_inbox_key(item: InboxItem) -> str:
 def get_emergency_cell(view: NodeView) -> Cell[Emergency] | None:
     """An emergency counts whether or not the node can vouch for it."""
     return (view.last_known and view.last_known.emergency) or view.emergency
+
+
+def list_omitted_call_ids(view: NodeView, known_ids: Iterable[str]) -> list[str]:
+    """Return those of `known_ids`, which are in the order of arrival, that have ended unlisted.
+
+    A node omits only a radio's oldest calls, and only ended ones. It may have lost any other.
+    """
+    if not view.omitted_call_count:
+        return []
+    listed_ids = {call.call_id for call in view.calls}
+    return list(takewhile(lambda call_id: call_id not in listed_ids, known_ids))
 
 
 def describe_gap(gap: InboxGap) -> str:

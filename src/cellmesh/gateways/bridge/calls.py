@@ -11,7 +11,7 @@ from cellmesh.client.model import Call, Cell, NodeView, Position
 from cellmesh.client.places import get_version_order
 from cellmesh.gateways.bridge.feed import Feed
 from cellmesh.gateways.bridge.items import Alert
-from cellmesh.gateways.presentation import get_emergency_cell
+from cellmesh.gateways.presentation import get_emergency_cell, list_omitted_call_ids
 
 MAX_CALL_COUNT = 40  # For each radio. It is over twice what a node lists.
 
@@ -33,6 +33,7 @@ class CallTracker:
         """Only the node's word ends a call: it may have lost one that it does not list."""
         with self._feed.lock:
             alerts = self._get_alerts(view.address)
+            omitted_ids = list_omitted_call_ids(view, alerts)
             for call in view.calls:
                 alert = _update_alert(alerts.pop(call.call_id, None), view, call, position)
                 cell = get_emergency_cell(view)
@@ -44,7 +45,7 @@ class CallTracker:
                 self._alert_keys[view.address][call.call_id] = alert.key
                 self._feed.set_item(alert)
             for alert in alerts.values():
-                has_ended = _is_converted_call_replaced(alert, view)
+                has_ended = alert.call_id in omitted_ids or _is_converted_call_replaced(alert, view)
                 self._record_unlisted(_end_alert(alert, view) if has_ended else alert)
 
     def record_addresses(self, addresses: set[int]) -> None:
@@ -98,13 +99,12 @@ def _end_alert(alert: Alert, view: NodeView) -> Alert:
 def _is_converted_call_replaced(alert: Alert, view: NodeView) -> bool:
     """A release without call IDs ended a call by any later write, which left no trace of it.
 
-    The cell of such a write has no `call_id`, or one with the number 0.
+    The node, too, ends such a call by any later version of the cell.
     """
     cell = view.emergency
     return bool(
         alert.is_converted
         and cell
-        and (cell.value.call_id or "-0").endswith("-0")
         and alert.version
         and get_version_order(cell.version) > get_version_order(alert.version)
     )

@@ -112,6 +112,17 @@ class PlaceImport(Struct, frozen=True, tag="place_import"):
         return f"import/{self.place_id}"
 
 
+class UserAlerts(Struct, frozen=True, tag="user_alerts"):
+    """The alerts that a TAK user was sent while connected, or that precede its first report."""
+
+    uid: str
+    alert_keys: frozenset[str]
+
+    @property
+    def key(self) -> str:
+        return f"user_alerts/{self.uid}"
+
+
 class ServerContact(Struct, frozen=True, tag="server_contact"):
     """The gateway has got all that the server had for it at this Unix time."""
 
@@ -242,6 +253,13 @@ class Eviction(Struct, frozen=True):
 Item = NodeStatus | Radio | Alert | Marker | Entry | Request | Outage | Eviction
 # What only the gateway itself reads.
 PrivateRecord = (
-    Forwarded | Shown | PlaceImport | ServerContact | Delivery | DeliverySalt | RetainedRequest
+    Forwarded
+    | Shown
+    | PlaceImport
+    | ServerContact
+    | Delivery
+    | DeliverySalt
+    | RetainedRequest
+    | UserAlerts
 )
 Record = Alert | Request | Outage | PrivateRecord

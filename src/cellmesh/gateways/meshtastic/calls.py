@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from cellmesh.client.model import Call, NodeView
-from cellmesh.gateways.presentation import NOTICE_PREFIX, format_position
+from cellmesh.gateways.presentation import NOTICE_PREFIX, format_position, list_omitted_call_ids
 
 
 class CallNotice(NamedTuple):
@@ -29,32 +29,38 @@ class CallReporter:
     """Serves one connection."""
 
     def __init__(self) -> None:
-        self._states = defaultdict[int, dict[str, bool]](dict)  # `active`, by address and ID.
+        self._calls = defaultdict[int, dict[str, Call]](dict)  # As reported, by address and ID.
         # For each call of the node itself: the bytes that the client had sent before it knew.
         self._input_sizes: dict[str, int] = {}
 
     def generate_notices(self, view: NodeView, read_keys: frozenset[str]) -> Iterator[CallNotice]:
         """Each counts as sent once the next is requested. Earlier clients got `read_keys`."""
-        states = self._states[view.address]
-        active_ids = {call_id for call_id, is_active in states.items() if is_active}
-        calls = []
+        reported = self._calls[view.address]
+        calls = [Call(k, reported[k].text, False) for k in list_omitted_call_ids(view, reported)]
         for call in view.calls:  # A node that has lost its disk may list an ended call as active.
             end_key = get_call_key(view.address, call.call_id, False)
-            is_active = call.active and states.get(call.call_id, end_key not in read_keys)
-            calls.append(Call(call.call_id, call.text, is_active))
-            (active_ids.add if is_active else active_ids.discard)(call.call_id)
+            earlier = reported.get(call.call_id)
+            has_ended = not earlier.active if earlier else end_key in read_keys
+            calls.append(Call(call.call_id, call.text, call.active and not has_ended))
+        current_calls = reported | {call.call_id: call for call in calls}
+        has_active_call = any(call.active for call in current_calls.values())
         for call in calls:
-            if states.get(call.call_id) == call.active:
+            earlier = reported.get(call.call_id)
+            if earlier and earlier.active == call.active:
                 continue
-            key = get_call_key(view.address, call.call_id, call.active)
-            is_earlier = not call.active and key in read_keys
-            was_reported = call.call_id in states or (
-                not call.active and get_call_key(view.address, call.call_id, True) in read_keys
-            )
-            text = _describe_call(view, call, was_reported, bool(active_ids))
-            is_alert = not (was_reported or is_earlier)
-            yield CallNotice(key, f"{NOTICE_PREFIX} {text}", is_alert, is_earlier)
-            states[call.call_id] = call.active
+            alert_key = get_call_key(view.address, call.call_id, True)
+            end_key = get_call_key(view.address, call.call_id, False)
+            is_earlier = not call.active and end_key in read_keys
+            was_reported = bool(earlier) or (not call.active and alert_key in read_keys)
+            # A client drops a repeated key, so the alert and the end are always two notices.
+            if not (was_reported or is_earlier):
+                text = _describe_call(view, call, False, has_active_call)
+                yield CallNotice(alert_key, f"{NOTICE_PREFIX} {text}", True, False)
+                was_reported = True
+            if not call.active:
+                text = _describe_call(view, call, was_reported, has_active_call)
+                yield CallNotice(end_key, f"{NOTICE_PREFIX} {text}", False, is_earlier)
+            reported[call.call_id] = call
 
     def record_own_calls(self, call_ids: Iterable[str], input_size_bytes: int) -> None:
         for call_id in call_ids:

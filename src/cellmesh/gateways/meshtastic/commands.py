@@ -84,11 +84,16 @@ def execute_packet(node: NodeClient, packet: Any, context: PacketContext) -> Out
     raise PacketRefusedError(RoutingError.BAD_REQUEST, f"portnum={port_number} is not supported")
 
 
-def _clear_call(node: NodeClient, was_call_known: Callable[[str], bool]) -> CellWrite | None:
+def _clear_call(node: NodeClient, was_call_known: Callable[[str], bool]) -> CellWrite:
+    """A node with an old or empty disk may lack a call that is active at other radios."""
     cell = get_emergency_cell(node.get_node(node.get_info().name))
-    if cell is None or cell.value.call_id is None:
-        return None
-    if cell.value.active and not was_call_known(cell.value.call_id):
+    if cell is None or cell.value.call_id is None or not cell.value.active:
+        raise PacketRefusedError(
+            RoutingError.BAD_REQUEST,
+            "the node knows of no active emergency; if it has lost its disk, repeat this clear "
+            "once it has heard other radios",
+        )
+    if not was_call_known(cell.value.call_id):
         raise PacketRefusedError(
             RoutingError.BAD_REQUEST,
             f'the emergency "{cell.value.text}" is newer than this clear; repeat it to end that',

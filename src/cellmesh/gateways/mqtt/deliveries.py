@@ -21,6 +21,7 @@ class DeliveryLog:
         if not self._feed.list_items(DeliverySalt):
             self._renew_salt()
         self._stored_salt = self._get_salt()
+        self._removed_deliveries: dict[str, Delivery] = {}  # Under `_stored_salt`, by digest.
         bridge.save_state()
 
     def list_deliveries(self) -> list[Delivery]:
@@ -38,7 +39,8 @@ class DeliveryLog:
         """Return its delivery, and whether an earlier call has recorded that. Hold the feed's lock.
 
         If the disk fails and the gateway is killed, the redelivery gets the same `request_id`,
-        because that derives from the last salt that was stored.
+        because that derives from the stored salt, which changes only when a delivery is removed.
+        The broker repeats all its publications before the round trip that precedes a removal.
         """
         if not publication.packet_id:  # QoS 0 is never repeated.
             return Delivery("", secrets.token_hex(16)), False
@@ -48,19 +50,27 @@ class DeliveryLog:
         earlier = self._feed.get_item(Delivery, Delivery(digest, "").key)
         if earlier and publication.is_duplicate:
             return earlier, True
-        if not self._feed.store.is_buffered(DeliverySalt("").key):
-            self._stored_salt = self._get_salt()
-        delivery = Delivery(digest, compute_identifier(self._stored_salt, digest))
+        self._update_stored_salt()
+        earlier = earlier or self._removed_deliveries.get(digest)  # Its ID may be from this salt.
+        salt = earlier.request_id if earlier else self._stored_salt
+        delivery = Delivery(digest, compute_identifier(salt, digest))
         self._feed.set_record(delivery)
-        self._renew_salt()
         return delivery, False
 
     def remove_deliveries(self, deliveries: list[Delivery]) -> None:
         """Call once the broker has their acknowledgements."""
         with self._feed.lock:
+            self._update_stored_salt()
             for delivery in deliveries:
                 if self._feed.get_item(Delivery, delivery.key) == delivery:
                     self._feed.remove_record(delivery)
+                    self._removed_deliveries[delivery.digest] = delivery
+                    self._renew_salt()
+
+    def _update_stored_salt(self) -> None:
+        if not self._feed.store.is_buffered(DeliverySalt("").key):
+            self._stored_salt = self._get_salt()
+            self._removed_deliveries.clear()
 
     def _get_salt(self) -> str:
         return self._feed.list_items(DeliverySalt)[0].value

@@ -116,14 +116,12 @@ class EventEncoder:
 
     def encode_alert(self, alert: Alert, is_new: bool) -> bytes:
         """A new call is raised even if it has ended. A chat keeps the text of an ended one."""
-        uid = f"{self._get_radio_uid(alert.address)}-9-1-1"
-        uid += "" if alert.is_converted else f"-{alert.call_id}"
+        uid = self._get_alert_uid(alert)
         if alert.is_active:
             return self._encode_call(alert, uid)
-        cancellation = _create_element("emergency", alert.name, cancel="true")
         events = [
             self._encode_call(alert, uid) if is_new and not alert.is_converted else b"",
-            _encode_event(uid, CANCEL_TYPE, alert.position, cancellation),
+            _encode_cancellation(alert, uid),
         ]
         if alert.ended_at:
             quote = f' "{alert.text}"' if alert.text else ""
@@ -132,12 +130,23 @@ class EventEncoder:
             events.append(self._encode_chat(f"{uid}/end", text, sent_at=alert.ended_at))
         return b"".join(events)
 
-    def _encode_call(self, alert: Alert, uid: str) -> bytes:
+    def encode_missed_alert(self, alert: Alert, callsign: str) -> bytes:
+        """Only the user with `callsign` gets it, so that an ended call alarms no other again."""
+        uid, routing = self._get_alert_uid(alert), _create_routing(callsign)
+        cancellation = b"" if alert.is_active else _encode_cancellation(alert, uid, routing)
+        return self._encode_call(alert, uid, routing) + cancellation
+
+    def _get_alert_uid(self, alert: Alert) -> str:
+        suffix = "" if alert.is_converted else f"-{alert.call_id}"
+        return f"{self._get_radio_uid(alert.address)}-9-1-1{suffix}"
+
+    def _encode_call(self, alert: Alert, uid: str, *details: Element) -> bytes:
         radio_uid = self._get_radio_uid(alert.address)
         remarks = f"Raised: {_describe_write_time(alert)}."
         remarks += (
             " The radio is not in contact." if alert.is_set and not alert.is_in_contact else ""
         )
+        remarks += "" if alert.is_set else " It has ended."
         remarks += "" if alert.position else " Its position is unknown."
         return _encode_event(
             uid,
@@ -147,6 +156,7 @@ class EventEncoder:
             _create_element("contact", callsign=f"{alert.name}-Alert"),
             _create_element("emergency", alert.name, type="911 Alert"),
             _create_element("remarks", f"{alert.text} {remarks}".lstrip()),
+            *details,
         )
 
     def get_marker_uid(self, marker: Marker) -> str:
@@ -237,6 +247,8 @@ class EventEncoder:
                 acknowledgement = (
                     f"Another radio holds your emergency of {sent_time} at {position}."
                 )
+                if not request.action.urgent:
+                    acknowledgement += " It went as an ordinary message, which raises no new alarm."
         elif isinstance(request.action, PlaceDeletion) and request.action.name:
             subject = f'the deletion of "{request.action.name[:60]}"'
             acknowledgement = f"Deleted: {request.action.name[:60]}."
@@ -295,8 +307,7 @@ class EventEncoder:
         )
         details = [chat, _create_element("link", uid=sender_uid, type=UNIT_TYPE, relation="p-p")]
         if room_id != BROADCAST_ROOM:
-            details.append(routing := Element("marti"))
-            routing.append(_create_element("dest", callsign=room_name))
+            details.append(_create_routing(room_name))
         return _encode_event(
             f"GeoChat.{sender_uid}.{room_id}.{message_id}",
             CHAT_TYPE,
@@ -310,6 +321,17 @@ class EventEncoder:
 
     def _get_radio_uid(self, address: int) -> str:
         return f"{self._mesh_prefix}-{address}"
+
+
+def _encode_cancellation(alert: Alert, uid: str, *details: Element) -> bytes:
+    cancellation = _create_element("emergency", alert.name, cancel="true")
+    return _encode_event(uid, CANCEL_TYPE, alert.position, cancellation, *details)
+
+
+def _create_routing(callsign: str) -> Element:
+    routing = Element("marti")
+    routing.append(_create_element("dest", callsign=callsign))
+    return routing
 
 
 def _encode_map_item(

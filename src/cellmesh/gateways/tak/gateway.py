@@ -24,7 +24,8 @@ from cellmesh.gateways.bridge.outage_log import OutageLog
 from cellmesh.gateways.tak.connection import TakConnection, open_connection
 from cellmesh.gateways.tak.events import REFRESH_INTERVAL_S, UID_PREFIX, EventEncoder
 from cellmesh.gateways.tak.markers import ServerMarkers
-from cellmesh.gateways.tak.parsing import get_timestamp, is_map_item, is_user_report
+from cellmesh.gateways.tak.missed_alerts import MissedAlerts
+from cellmesh.gateways.tak.parsing import get_detail, get_timestamp, is_map_item, is_user_report
 from cellmesh.gateways.tak.receiver import EventReceiver
 from cellmesh.gateways.tak.replay import ReplayLog
 
@@ -64,6 +65,7 @@ class TakSession:
         self._connection = connection
         self._wake_event = asyncio.Event()
         self._replay_log = ReplayLog()
+        self._missed_alerts = MissedAlerts(bridge.feed, encoder)
         self._markers = ServerMarkers(bridge, encoder)
         self._refresh_time_s = -math.inf
 
@@ -90,7 +92,9 @@ class TakSession:
             lifetime_s = get_timestamp(event, "stale") - get_timestamp(event, "time")
             if self._replay_log.record_report(uid, lifetime_s, time.monotonic()):
                 self._refresh_time_s = -math.inf
-            if self._replay_log.replay_time_s < math.inf:
+            callsign = get_detail(event, "contact", "callsign")
+            is_due = self._missed_alerts.record_report(uid, callsign, self._receiver.is_live)
+            if is_due or self._replay_log.replay_time_s < math.inf:
                 self._wake_event.set()
         elif is_map_item(event):
             self._markers.record_event(event)
@@ -112,7 +116,10 @@ class TakSession:
                 events.append(self._encode_contact(status))
             items = self._feed.take_changes(include_unchanged=is_refresh)
             events += [self._encode_item(item, status) for item in self._select_items(items)]
-            await self._send_events(events, items)
+            missed_events, user_records = self._missed_alerts.take_events()
+            await self._send_events(events + missed_events, items)
+            for record in user_records:
+                self._feed.set_record(record)
             self._bridge.confirm_items(items)
             outage_log.report_recovery()
             timeout_s = min(PING_INTERVAL_S, self._replay_log.replay_time_s - time.monotonic())
