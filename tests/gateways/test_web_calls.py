@@ -214,3 +214,11 @@ def test_wiped_radio_clears_the_call_that_it_has_adopted(browser, tmp_path):
         page.once("dialog", lambda dialog: dialog.accept())
         page.get_by_role("button", name="Clear SOS").click()
         expect(page.locator("#alarm-list li")).to_have_text([re.compile("trapped.*since cleared")])
+
+
+def test_node_that_lists_no_calls_is_not_shown_as_live(browser, stub_node):
+    stub_node.has_call_ids = False
+    with open_node_page(browser, stub_node.data_directory, "base") as page:
+        assert "earlier release" in page.locator("#connection-banner").text_content()
+        stub_node.has_call_ids = True
+        expect(page.locator("#connection-banner")).to_be_hidden()

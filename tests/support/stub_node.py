@@ -75,6 +75,7 @@ class StubNode:
         self.speed = speed
         self.inbox_id = "first-disk"
         self.boot_ids = ()
+        self.has_call_ids = True
         self.inbox = []
         self.sent_messages = []
         self.max_urgent_count = math.inf
@@ -190,7 +191,9 @@ class StubNode:
                 view = self.views[0]
                 identity = (API_VERSION, 0, view.name, view.kind, view.channels, "cells")
                 state = (self.speed, 1, self.inbox_id, len(self.inbox), 0, {})
-                return NodeInfo(*identity, *state, boot_ids=self.boot_ids)
+                return NodeInfo(
+                    *identity, *state, boot_ids=self.boot_ids, has_call_ids=self.has_call_ids
+                )
             case requests.ListNodes():
                 self.handle_list_request()
                 return self.views

@@ -171,6 +171,7 @@ class NodeInfo(Struct, frozen=True):
     recovered_cells: tuple[CellName, ...] = ()  # At this boot, from after a restored database.
     received_airtime_s: float = 0  # Of the frames that it has decoded since its boot.
     transmitted_airtime_s: float = 0
+    has_call_ids: bool = False  # A node of 0.5.0 or earlier leaves `NodeView.calls` empty.
 
 
 class CellWrite(Struct, frozen=True, tag="cell_write"):

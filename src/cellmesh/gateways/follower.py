@@ -174,6 +174,11 @@ class NodeFollower(ABC):
 
     def _follow_connection(self, node: NodeClient) -> None:
         info = node.get_info()
+        if not info.has_call_ids:
+            raise UnavailableError(
+                f"node {info.name!r} runs an earlier release, which does not list calls for help; "
+                "restart the mesh"
+            )
         with self._resume_subscription(node, info) as subscription:
             self.handle_connection(node, info)
             try:

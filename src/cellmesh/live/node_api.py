@@ -241,6 +241,7 @@ class NodeApi:
             ),
             received_airtime_s=self._driver.received_airtime_us / 1e6,
             transmitted_airtime_s=self._driver.transmitted_airtime_us / 1e6,
+            has_call_ids=True,
         )
 
     def _resolve_recipient(self, recipient: str) -> str:
