@@ -46,6 +46,25 @@ def test_abandoned_write_is_dropped(tmp_path, path, body):
         assert [each.place.note for each in ana.list_places()] == ["new"]
 
 
+def test_deletion_follows_an_edit_that_the_page_has_not_listed_yet(browser, tmp_path):
+    with (
+        LiveMesh(tmp_path) as mesh,
+        mesh.connect("ana") as ana,
+        open_node_page(browser, mesh.data_directory, "ana") as page,
+    ):
+        ana.set_place("Snag", [(39.37, -121.02)])
+        page.get_by_role("tab", name="Places").click()
+        page.locator("#radio-list button").click()
+        page.route("**/api/places?*", lambda route: route.fulfill(body="null"))
+        page.get_by_role("button", name="Edit").click()
+        page.get_by_label("Note").fill("new")
+        page.get_by_role("button", name="Publish").click()
+        page.once("dialog", lambda dialog: dialog.accept())
+        with page.expect_response("**/api/places/delete") as response:
+            page.get_by_role("button", name="Delete").click()
+        assert (response.value.status, ana.list_places()) == (200, [])
+
+
 def test_deletion_spares_a_place_that_changed_during_the_question(browser, tmp_path):
     with (
         LiveMesh(tmp_path) as mesh,

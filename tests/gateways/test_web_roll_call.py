@@ -50,7 +50,8 @@ def test_writes_from_while_no_gateway_ran_are_shown_with_their_fix_time(browser,
             (waypoint,) = [each for each in waypoints if each.name == "ben"]
             assert waypoint.latitude == pytest.approx(latitude, abs=3e-4)
             fix_times.append(waypoint.time.timestamp())
-            mesh.restart()
+            for action in ("stop", "start"):  # A restart of the mesh would boot ben too.
+                mesh.run_drill(action, "ana")
     # A write is dated to within 30 s of mesh time, which are 3 s here, and GPX omits the fraction.
     assert written_at - 5 <= fix_times[0] == fix_times[1] <= stopped_at
 

@@ -8,6 +8,7 @@ import { CATEGORIES, computeCentre, describeShape, describeWriteTime } from "./p
 const POINT_PATTERN = /^([-+]?\d+\.\d+)\s*[,\s]\s*([-+]?\d+\.\d+)$/;
 
 const createPlaceId = () => crypto.getRandomValues(new Uint32Array(1))[0] || 1;
+const compareVersions = (a, b) => a.epoch - b.epoch || a.sequence - b.sequence;
 
 /** Return null for a line that is no point. */
 function parsePoint(line) {
@@ -19,6 +20,7 @@ export class PlaceCard {
   #fields = getElement("place-form").elements;
   #place = null; // The selected one.
   #draftId = null; // The `place_id` in the form, while that is open.
+  #writtenVersions = new Map(); // Of this page's edits, by `place_id`. The list may lag behind.
   #handleChange;
 
   /** `handleChange` is called after each change of `draft`, and `handleWrite` after each write. */
@@ -27,7 +29,8 @@ export class PlaceCard {
     const submitRequest = async (path, body) => {
       getElement("place-controls").disabled = true;
       try {
-        await postJson(path, body);
+        const write = await postJson(path, body);
+        if (write?.value) this.#writtenVersions.set(body.place_id, write.version);
         await handleWrite();
         return true;
       } catch (error) {
@@ -38,7 +41,9 @@ export class PlaceCard {
       }
     };
     const removePlace = async (action) => {
-      const { owner_address, place_id, version } = this.#place;
+      const { owner_address, place_id, version: listedVersion } = this.#place;
+      const writtenVersion = action === "delete" && this.#writtenVersions.get(place_id);
+      const version = [listedVersion, writtenVersion].filter(Boolean).sort(compareVersions).at(-1);
       const reference = { owner_address, place_id, version };
       if (await submitRequest(`/api/places/${action}`, reference)) handleClose();
     };
