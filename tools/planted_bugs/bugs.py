@@ -77,6 +77,7 @@ PLANTED_BUGS = (
         "core/clock.py",
         "self.stored_us + MILLISECOND_US",
         "MIN_CLOCK_US + MILLISECOND_US",
+        soak_options=("--season",),
     ),
     PlantedBug(
         "never adopt a later write from a lost disk",
