@@ -44,6 +44,7 @@ PLANTED_BUGS = (
         "core/node_state.py",
         "record.body is not None and record == self.unacknowledged.get(record.key)",
         "record.key in self.unacknowledged",
+        soak_options=("--season",),
     ),
     PlantedBug(
         "acknowledge a cell on the echo of an older version",
