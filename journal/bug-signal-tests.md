@@ -18,7 +18,11 @@ and the handler runs when the next change arrives. The test sends its signal jus
 The test passed 40 of 40 runs with ten copies on one core, so load is not enough. When a process group is orphaned while a member is stopped,
 the kernel sends SIGHUP and SIGCONT to all members. That happens when the shell that started `nohup pytest &` exits. The host then runs again.
 Forcing this gave the reported failure, and the test passes under it now that the host has its own group. The first failure's log is lost, so
-the cause is shown to be sufficient, not to be the one that occurred. The product is not at fault. Tests that stop a node or a gateway are still exposed.
+the cause is shown to be sufficient, not to be the one that occurred. The product is not at fault.
+
+Tests that stop a node or a gateway were still exposed. A group of its own for each child would have changed what a killed launcher does to its nodes.
+`tests/conftest.py` instead keeps one process in the group whose parent is outside it, so the group is never orphaned.
+Test: `test_stopped_child_stays_stopped_only_in_an_anchored_group`.
 
 ## `NodeUnavailableError` in soak seed 310007
 
