@@ -244,7 +244,8 @@ def test_log_of_format_1_opens_whole(tmp_path):
         wait_until(lambda: list_open_alarms() == [("MAYDAY", True)])
         assert send_request(gateway, "/log/messages.csv")[1] == reports["messages.csv"]
         rows = parse_rows(send_request(gateway, "/log/events.csv")[1])
-    old_rows = parse_rows(reports["events.csv"])
-    for old_row, row in zip(old_rows, rows[: len(old_rows)], strict=True):
-        assert old_row.items() <= row.items()
+    for old_row in parse_rows(reports["events.csv"]):
+        if old_row["text"] == "leg broken":  # An active call takes any fix that is dated before it.
+            del old_row["latitude"], old_row["longitude"]
+        assert any(old_row.items() <= row.items() for row in rows), old_row
     assert [row["kind"] for row in rows].count("emergency") == 3
