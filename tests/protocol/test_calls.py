@@ -12,10 +12,6 @@ from cellmesh.protocol.effects import CellAcknowledged
 from cellmesh.protocol.values import PLACE_KINDS, WriteRefusedError
 
 
-class EmergencyWithheldError(Exception):
-    """An alive owner's unchanged emergency is only last known."""
-
-
 def write_emergency(owner, text, call_id=None):
     """Return the id of the call. The minute between writes keeps them within the rate limit."""
     owner.timeline.advance(60)
@@ -147,6 +143,55 @@ def test_cells_of_a_walk_in_are_acknowledged_only_with_its_identity(dee):
     assert not dee.state.has_pending_call
 
 
+@pytest.mark.parametrize("kind", ["emergency", "urgent message", "message"])
+def test_walk_in_is_acknowledged_only_by_a_holder_of_its_identity(dee, kind):
+    state, identity = dee.state, dee.get_cell(dee, MEMBER)
+    first_holder, rebooted_holder, third_holder = (1, 10), (1, 11), (2, 20)
+    state.note_held_elsewhere(identity, first_holder)
+    if kind == "emergency":
+        write_emergency(dee, "trapped")
+    else:
+        state.send_message("#all", "trapped", dee.now_us, is_urgent=kind != "message")
+    (call,) = state.unacknowledged.values()
+    state.note_held_elsewhere(call, rebooted_holder)
+    assert state.has_pending_call == (kind != "message")
+    assert list(state.unacknowledged.values()) == [identity]
+    state.note_held_elsewhere(identity, third_holder)
+    assert list(state.unacknowledged.values()) == [call]
+    state.note_held_elsewhere(call, rebooted_holder)
+    state.note_held_elsewhere(identity, rebooted_holder)
+    assert not state.has_pending_call
+    assert state.unacknowledged == {}
+
+
+@pytest.mark.parametrize("is_first_cleared", [False, True])
+def test_clear_ends_the_call_of_an_earlier_boot_without_the_log(ana, ben, is_first_cleared):
+    write_emergency(ana, "first boot")
+    ben.receive_all(ana)
+    if is_first_cleared:
+        write_emergency(ana, None)
+    ana.restart()
+    for text in ("second boot", None):
+        write_emergency(ana, text)
+        ben.synchronize_clocks(ana)
+        assert ben.receive_frame(ana, [ana.get_cell(ana, EMERGENCY)])
+    assert list_calls(ben, ana) == [("first boot", False), ("second boot", False)]
+    assert list_calls(ben.restart(), ana) == [("first boot", False), ("second boot", False)]
+
+
+def test_receipt_ends_a_replaced_call_and_no_later_one_of_its_boot(ana, ben, cho):
+    write_emergency(ana, "first")
+    snapshot = ana.take_snapshot()
+    ben.receive_all(ana)
+    write_emergency(ana, "second")
+    cho.merge_records(ana.get_cell(ana, EMERGENCY))
+    write_emergency(ana.restart(snapshot), "third")
+    for reader in (ben, cho):
+        reader.merge_records(ana.get_cell(ana, EMERGENCY), *ana.list_receipts())
+    assert list_calls(ben, ana) == [("first", False), ("third", True)]
+    assert list_calls(cho, ana) == [("second", True), ("third", True)]
+
+
 def test_owner_keeps_its_clear_over_a_higher_version_of_that_call(ana):
     write_emergency(ana, "trapped")
     call = ana.get_cell(ana, EMERGENCY)
@@ -155,7 +200,6 @@ def test_owner_keeps_its_clear_over_a_higher_version_of_that_call(ana):
     assert list_calls(ana, ana) == [("trapped", False)]
 
 
-@pytest.mark.xfail(strict=True, raises=EmergencyWithheldError, reason="journal/calls.md")
 def test_restarted_reader_shows_an_emergency_although_it_lacks_a_place(ana, ben):
     write_emergency(ana, "trapped")
     ben.receive_all(ana)
@@ -165,11 +209,26 @@ def test_restarted_reader_shows_an_emergency_although_it_lacks_a_place(ana, ben)
     assert ben.receive_frame(ana, (), [(ana, Form.FULL)])
     assert list_calls(ben, ana) == [("trapped", True)]
     assert get_shown_call(ben, ana).is_active
-    is_withheld = EMERGENCY not in ben.view_owner(ana).cells
-    ben.receive_all(ana)
     assert EMERGENCY in ben.view_owner(ana).cells
-    if is_withheld:
-        raise EmergencyWithheldError
+    ben.receive_all(ana)
+    assert {EMERGENCY, PLACE_KINDS[0]} <= ben.view_owner(ana).cells.keys()
+
+
+def test_call_hash_vouches_for_no_earlier_call_and_no_other_cell(ana, ben):
+    ana.write_status("all well")
+    ana.state.write_cell(PLACE_KINDS[0], "hazard", ana.now_us)
+    write_emergency(ana, "trapped")
+    ben.receive_all(ana)
+    ana.write_status("hurt")
+    ana.state.write_cell(PLACE_KINDS[0], "", ana.now_us)
+    write_emergency(ana, "two trapped")
+    ben.restart().timeline.advance(60)
+    ben.synchronize_clocks(ana)
+    assert ben.receive_frame(ana, (), [(ana, Form.FULL)])
+    assert ben.view_owner(ana).cells == {}
+    ben.merge_records(ana.get_cell(ana, EMERGENCY))
+    assert ben.view_owner(ana).cells.keys() == {EMERGENCY}
+    assert get_shown_call(ben, ana).text == "two trapped"
 
 
 @pytest.mark.parametrize("seed", range(60))

@@ -10,6 +10,7 @@ from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.recipients import FIRST_CHANNEL_CODE, FIRST_HASHED_CODE, FIRST_NAME_CODE
 from cellmesh.protocol.core.records import POSITION, ROW_KINDS, TELEMETRY, Cell, Message, Receipt
 from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, build_row
+from cellmesh.protocol.core.text_hashes import CALL_HASH_BITS
 from cellmesh.protocol.key_tree import LABEL_SIZE_BYTES, list_subsets
 from cellmesh.protocol.provisioning import KEY_SIZE_BYTES, MAX_NODE_COUNT, NodeKind
 from cellmesh.protocol.signatures import SIGNATURE_SIZE_BYTES
@@ -279,9 +280,9 @@ class ItemGenerator:
         cells = tuple(self._draw_optional_cell(address, kind) for kind in (POSITION, TELEMETRY))
         created_us = tuple(self._rng.choice((-1, 1 << 60)) for _ in cells)
         form = self._rng.choice(list(Form))
-        return build_row(
-            address, form, self._draw_tick(), cells, created_us, self._draw_text_hash()
-        )
+        call_hash = self._rng.choice((0, self._draw_integer((1 << CALL_HASH_BITS) - 1)))
+        text_hash = call_hash << records.TEXT_HASH_BITS | self._draw_text_hash()
+        return build_row(address, form, self._draw_tick(), cells, created_us, text_hash)
 
     def _draw_rows(self):
         if not self._origin.is_turn:

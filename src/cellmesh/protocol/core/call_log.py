@@ -3,9 +3,9 @@
 Invariant: a node that has been given an active call lists it as active until it has proof that a
 client of the owner has ended it. A stamp is no such proof, because it may be from a lost disk.
 
-The proofs are a version or a log entry that names the call as ended, and a later call of the same
-boot. So the version that loses against another enters the owner's log, at any node, and two logs
-are joined, not compared. See journal/calls.md.
+The proofs are a version, a receipt or a log entry that names the call as ended, and a later call of
+the same boot. So the version that loses against another enters the owner's log, at any node, and
+two logs are joined, not compared. See journal/calls.md.
 """
 
 from collections.abc import Iterable, Sequence
@@ -16,7 +16,15 @@ import msgspec
 
 from cellmesh.protocol.calls import NO_CALL, CallValue, is_active_call, pack_call, unpack_call
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
-from cellmesh.protocol.core.records import CALL_LOG, EMERGENCY, Cell, create_copy, is_newer_cell
+from cellmesh.protocol.core.call_receipts import create_end_receipt, has_end_receipt
+from cellmesh.protocol.core.records import (
+    CALL_LOG,
+    EMERGENCY,
+    Cell,
+    Receipt,
+    create_copy,
+    is_newer_cell,
+)
 from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.interface import CellView, OwnerView
 from cellmesh.protocol.values import WriteRefusedError
@@ -148,12 +156,15 @@ class CallLogs:
             raise WriteRefusedError(f"{call_id=} is not this radio's present call, {cause}")
         return pack_call(_end_entry(entry).call) if entry else NO_CALL
 
-    def note_own_write(self, old: Cell | None, ends_all_calls: bool, now_us: int) -> None:
-        """Take a client's write of the emergency cell, which has replaced `old`."""
+    def note_own_write(self, old: Cell | None, ends_all_calls: bool, now_us: int) -> list[Receipt]:
+        """Take a client's write of the emergency cell over `old`; return receipts to publish."""
         new = self._store.cells[EMERGENCY][self._address]
         assert new is not None
         log, written = self._get_log(self._address), unpack_call(new.value)
-        entries = _unpack_entries(log[1]) + _list_losers([old], written)
+        losers = _list_losers([old], written)
+        entries = _unpack_entries(log[1]) + losers
+        # A reader may list these as active, also an `old` whose clear it has missed.
+        open_keys = {each.call[:2] for each in entries if each.call.is_active or each in losers}
         entries = _join_entries(
             [
                 _end_entry(x) if ends_all_calls or (written and is_ended_by(x.call, written)) else x
@@ -170,6 +181,13 @@ class CallLogs:
             # It outranks the version that each reader derives from `new`.
             self._set_log(self._address, value, new.stamp + 1, now_us)
         self._store_own_calls()
+        return [
+            create_end_receipt(self._address, call, new.stamp)
+            for _, call in entries
+            if call[:2] in open_keys
+            and call.number
+            and not (call.is_active or (written and is_ended_by(call, written)))
+        ]
 
     def note_versions(self, old: Cell | None, heard: Cell, now_us: int) -> None:
         """Call this after `heard` has been merged into an emergency cell that held `old`."""
@@ -184,12 +202,21 @@ class CallLogs:
                 # Relays push a recent record. The owner's own log brings the ended calls.
                 created_us = now_us if entry.call.is_active else DISTANT_PAST_US
                 self._join_log(Cell(owner, CALL_LOG, entry.stamp, addition), created_us, now_us)
+        self.apply_end_receipts(owner, now_us)
         self._assert_listed(owner, losers)
 
     def merge_log(self, heard: Cell, created_us: int, now_us: int) -> None:
         entries = self.list_entries(heard.owner) + _unpack_entries(heard.value[1])
         self._join_log(heard, created_us, now_us)
+        self.apply_end_receipts(heard.owner, now_us)
         self._assert_listed(heard.owner, entries)
+
+    def apply_end_receipts(self, owner: int, now_us: int) -> None:
+        """End the logged calls that a held receipt covers, since it may leave its ring."""
+        for entry in _unpack_entries(self._get_log(owner)[1]):
+            if entry.call.is_active and has_end_receipt(self._store, owner, entry.call):
+                addition = Cell(owner, CALL_LOG, entry.stamp, _pack_log(0, [_end_entry(entry)]))
+                self._join_log(addition, DISTANT_PAST_US, now_us)
 
     def acknowledge_log(self, log: Cell) -> None:
         if self._own.is_pending and join_logs(self._own.log, log.value) == log.value:

@@ -28,6 +28,7 @@ from cellmesh.protocol.core.directory import BodyCodec, Directory
 from cellmesh.protocol.core.ends import find_last_end
 from cellmesh.protocol.core.gaps import GapPolicy, MissingMessages
 from cellmesh.protocol.core.grid import get_cell_size_m, is_within_tolerance, quantize_position
+from cellmesh.protocol.core.identity_holders import Holder, IdentityHolders, needs_identity
 from cellmesh.protocol.core.inbox import Inbox
 from cellmesh.protocol.core.outbox import Outbox
 from cellmesh.protocol.core.overwrites import list_cell_receipts
@@ -105,6 +106,7 @@ class NodeState:
             each.key: each for each in context.load_record(PENDING_RECEIPTS_KEY, (), list[Receipt])
         }
         self._copied_messages: dict[Key, Message] = {}  # Held elsewhere, and not yet reported so.
+        self._identity_holders = IdentityHolders()
         self._boot_ids: dict[int, int] = {}  # Of the neighbours.
         self._contact_us, self.first_contact_us = DISTANT_PAST_US, NEVER_US
         self.unacknowledged: dict[Key, Record] = {}  # Made here; no other holder is known.
@@ -134,7 +136,8 @@ class NodeState:
     def has_pending_call(self) -> bool:
         """Whether an own call for help is not acknowledged. A walk-in's waits for its identity."""
         records = (self.unacknowledged, self._copied_messages, self._owner.copied_cells)
-        return any(is_urgent(record) for each in records for record in each.values())
+        has_call = any(is_urgent(record) for each in records for record in each.values())
+        return has_call or self._identity_holders.has_waiting_call()
 
     @property
     def next_review_us(self) -> int:
@@ -174,7 +177,8 @@ class NodeState:
             value = self._calls.create_call_value(text)
         old = self._owner.get_cell(EMERGENCY)
         copy = self.write_cell(EMERGENCY, value, now_us)
-        self._calls.note_own_write(old, call_id is None, now_us)
+        for receipt in self._calls.note_own_write(old, call_id is None, now_us):
+            self._publish_record(receipt)
         self._update_unacknowledged()
         return copy
 
@@ -325,7 +329,8 @@ class NodeState:
         elif isinstance(record, Message):
             self._merge_message(record, created_us, now_us)
         else:
-            self.store.add_receipt(record)
+            if self.store.add_receipt(record) and record.recipient == record.owner:
+                self._calls.apply_end_receipts(record.owner, now_us)
             if record.owner == self._context.address:
                 self._outbox.confirm_deliveries(record)
         is_new = self.store.get_record(record.key) != old
@@ -341,8 +346,19 @@ class NodeState:
         """Take a part of a record that is still incomplete."""
         self._gaps.note_fragment(created_us, now_us)
 
-    def note_held_elsewhere(self, record: Record) -> None:
-        """Take proof that a relay holds `record`. It has synced any but a receipt."""
+    def note_held_elsewhere(self, record: Record, holder: Holder = None) -> None:
+        """Take proof that the relay `holder` holds `record`. It has synced any but a receipt."""
+        holders, records = self._identity_holders, [record]
+        if record.owner == self._context.address and (identity := self._owner.get_cell(MEMBER)):
+            if record == identity:
+                records += holders.note_identity_holder(holder)
+            elif needs_identity(record) and record in self._list_pending_records():
+                records = [record] if holders.note_record_holder(record, holder) else []
+            self._update_unacknowledged()
+        for each in records:
+            self._acknowledge_record(each)
+
+    def _acknowledge_record(self, record: Record) -> None:
         if isinstance(record, Receipt):
             if self._pending_receipts.get(record.key) != record:
                 return
@@ -539,13 +555,18 @@ class NodeState:
         for key in list(self._pending_receipts):
             if self.store.get_record(key) != self._pending_receipts[key]:
                 del self._pending_receipts[key]  # Another node has sent a later one.
-        records: list[Record] = [
+        records = self._list_pending_records()
+        if identity := self._owner.get_cell(MEMBER):
+            records = self._identity_holders.filter_pending_records(records, identity)
+        self.unacknowledged = {
+            each.key: each for each in records if each.key not in self._copied_messages
+        }
+
+    def _list_pending_records(self) -> list[Record]:
+        return [
             *self._owner.list_pending_cells(),
             *self._calls.list_pending_cells(),
             *self.roster.list_pending_cells(),
             *self._outbox.list_pending_messages(),
             *self._pending_receipts.values(),
         ]
-        self.unacknowledged = {
-            each.key: each for each in records if each.key not in self._copied_messages
-        }

@@ -8,7 +8,8 @@ recipient is its owner, so it covers no message.
 
 from typing import NamedTuple
 
-from cellmesh.protocol.core.records import SESSION_ID_BITS, Cell, Receipt
+from cellmesh.protocol.core.call_receipts import list_last_end_receipts
+from cellmesh.protocol.core.records import EMERGENCY, SESSION_ID_BITS, Cell, Receipt, is_urgent
 from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.core.write_times import list_time_receipts
 
@@ -32,4 +33,7 @@ def is_overwritten(store: RecordStore, owner: int, kind: int, write: Provisional
 
 def list_cell_receipts(store: RecordStore, cell: Cell) -> tuple[Receipt, ...]:
     """Return the receipts that travel with `cell`."""
-    return *sorted(store.list_receipts(cell.owner, cell.kind + 1)), *list_time_receipts(store, cell)
+    receipts = sorted(store.list_receipts(cell.owner, cell.kind + 1))
+    if cell.kind == EMERGENCY and not is_urgent(cell):  # An active call has to stay short.
+        receipts += list_last_end_receipts(store, cell.owner)
+    return *receipts, *list_time_receipts(store, cell)

@@ -43,6 +43,7 @@ from cellmesh.protocol.core.records import (
 )
 from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row, build_row
 from cellmesh.protocol.core.store import RecordStore
+from cellmesh.protocol.core.text_hashes import compute_row_hash
 from cellmesh.protocol.core.write_times import (
     WRITE_TIME_TOLERANCE_MS,
     create_time_receipt,
@@ -245,7 +246,7 @@ class Owner:
             min(mesh_us, now_us + offset_us) // TICK_US,
             (self.get_cell(POSITION), self.get_cell(TELEMETRY)),
             (written_us[POSITION][address] + offset_us, written_us[TELEMETRY][address] + offset_us),
-            self._compute_text_hash() if form is Form.FULL else 0,
+            compute_row_hash(self._store.list_text_cells(address)) if form is Form.FULL else 0,
         )
 
     def _build_end_value(self, now_us: int) -> tuple[Any, ...]:
@@ -259,10 +260,8 @@ class Owner:
             if cell and is_needed:
                 written_us = self._store.written_us[kind][self._address] + self._clock.offset_us
                 is_dated &= written_us // TICK_US >= cell.stamp // TICK_MS
-        return *fields, *(True,) * is_dated, self._compute_text_hash()
-
-    def _compute_text_hash(self) -> int:
-        return compute_text_hash(*self._store.list_text_cells(self._address))
+        text_hash = compute_text_hash(*self._store.list_text_cells(self._address))
+        return *fields, *(True,) * is_dated, text_hash
 
     def _is_undated(self, kind: int) -> bool:
         """Return whether the write is of an earlier boot, and has no time on the present clock."""

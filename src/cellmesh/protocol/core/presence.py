@@ -21,13 +21,13 @@ from cellmesh.protocol.core.records import (
     ROW_KINDS,
     TELEMETRY,
     Cell,
-    compute_text_hash,
     create_copy,
     is_newer_cell,
     list_last_cells,
 )
 from cellmesh.protocol.core.rows import FULL_FORM, TICK_MS, TICK_US, Form, Row, build_row
 from cellmesh.protocol.core.store import RecordStore
+from cellmesh.protocol.core.text_hashes import TEXT_KINDS_MASK, compute_named_mask
 from cellmesh.protocol.effects import GoneWithdrawn, OwnerGone
 from cellmesh.protocol.interface import CellView, OwnerState, OwnerView
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT, Member
@@ -41,7 +41,6 @@ SILENCE_STORE_INTERVAL_US = 30 * SECOND_US
 GONE_KEY = "gone"
 SILENCES_KEY = "silences"
 ALL_KINDS_MASK = sum(1 << kind for kind in CLIENT_KINDS)
-TEXT_KINDS_MASK = ALL_KINDS_MASK - sum(1 << kind for kind in ROW_KINDS)
 
 
 class Presence:
@@ -234,7 +233,7 @@ class Presence:
         if row.form is not Form.FULL or now_us > returned_us + GONE_TIMEOUT_US:
             return []
         texts = self._store.list_text_cells(row.address)
-        return [] if row.text_hash == compute_text_hash(*texts) else list(filter(None, texts))
+        return [] if self._has_texts(row.address, row.text_hash) else list(filter(None, texts))
 
     def review_owners(self, now_us: int) -> None:
         """Report the owners that have timed out, and store how long the overdue ones are silent."""
@@ -285,7 +284,7 @@ class Presence:
         if cell.kind in ROW_KINDS:
             return DISTANT_PAST_US
         address, texts = cell.owner, self._store.list_text_cells(cell.owner, cell)
-        is_named = compute_text_hash(*texts) == self._text_hashes[address]
+        is_named = compute_named_mask(texts, self._text_hashes[address]) >> cell.kind & 1
         return self._proofs_us[TELEMETRY][address] if is_named else DISTANT_PAST_US
 
     def _is_replacement(self, cell: Cell, named_us: int, now_us: int) -> bool:
@@ -367,7 +366,7 @@ class Presence:
         proof_us = self._proofs_us[kind][address]
         if kind in ROW_KINDS:
             proof_us -= (proof_us + offset_us) % TICK_US  # As stamps of that kind are rounded.
-        elif self._has_texts(address, self._text_hashes[address]):
+        elif self._compute_named_mask(address) >> kind & 1:
             proof_us = max(proof_us, self._proofs_us[TELEMETRY][address])
         if time_us < proof_us:
             self._min_proofs_us[address, kind] = proof_us + 1
@@ -398,7 +397,11 @@ class Presence:
         return is_new
 
     def _has_texts(self, address: int, text_hash: int) -> bool:
-        return text_hash == compute_text_hash(*self._store.list_text_cells(address))
+        texts = self._store.list_text_cells(address)
+        return compute_named_mask(texts, text_hash) == TEXT_KINDS_MASK
+
+    def _compute_named_mask(self, address: int) -> int:
+        return compute_named_mask(self._store.list_text_cells(address), self._text_hashes[address])
 
     def _get_silence_start_us(self, address: int) -> int:
         """A restarted node may have heard the owner just before it stopped."""
@@ -457,12 +460,8 @@ class Presence:
         end = self._store.cells[END][address]
         if end and end.value and not is_ending:  # It has booted again.
             since_us = max(since_us, self._ends.get_earliest_time_us(end) + SECOND_US)
-        has_text_proof = (
-            mask != ALL_KINDS_MASK
-            and proofs_us[TELEMETRY][address] >= since_us
-            and self._has_texts(address, self._text_hashes[address])
-        )
-        text_mask = TEXT_KINDS_MASK if has_text_proof else 0
+        has_full_row = mask != ALL_KINDS_MASK and proofs_us[TELEMETRY][address] >= since_us
+        text_mask = self._compute_named_mask(address) if has_full_row else 0
         self._vouched_masks[address] |= text_mask  # It also covers the place cells that are absent.
         for kind in self._store.list_client_kinds(address):
             if mask >> kind & 1:

@@ -173,9 +173,10 @@ class RecordReceiver:
         )
 
     def _note_echo(self, record: Record, reception: Reception, now_us: int) -> None:
+        origin = reception.origin
         # A radio that relays its own record may reach no other relay.
-        is_own_send = reception.is_local and record.owner == reception.origin.sender
+        is_own_send = reception.is_local and record.owner == origin.sender
         if not (is_own_send or self._needs_repeater(record, reception, now_us)):
             self._uplink.note_echo(record, now_us)
-        self._repair.custody.note_echo(record, reception.origin.sender)
-        self._state.note_held_elsewhere(record)
+        self._repair.custody.note_echo(record, origin.sender)
+        self._state.note_held_elsewhere(record, (origin.sender, origin.session_id))

@@ -11,6 +11,7 @@ from cellmesh.protocol.core.records import (
 )
 from cellmesh.protocol.core.rows import (
     FIX_FORM,
+    FORMS,
     FULL_FORM,
     HEARTBEAT_FORM,
     TICK_MS,
@@ -19,6 +20,7 @@ from cellmesh.protocol.core.rows import (
     Row,
     create_tuple,
 )
+from cellmesh.protocol.core.text_hashes import CALL_HASH_BITS, TEXT_HASH_MASK
 from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT
 from cellmesh.protocol.wire.bits import (
     MAX_UNSIGNED,
@@ -43,8 +45,9 @@ TYPICAL_COORDINATE_BITS = 10  # 20 km on the default grid.
 MAX_COORDINATE_BITS = 30  # The Earth needs 29 on the finest grid.
 GRID_LIMIT = 1 << MAX_COORDINATE_BITS - 1
 RICE_ORDER_BITS = 3
+CALL_LAYOUT = len(Form)  # A full row with a call hash.
 # The most frequent first. None is a fix whose stamp is the start of its row's tick.
-LAYOUTS = (None, Form.HEARTBEAT, Form.FULL, Form.FIX)
+LAYOUTS = (None, Form.HEARTBEAT, Form.FULL, Form.FIX, CALL_LAYOUT)
 AGE_ORDER = 1  # Of the ticks from a row to its frame.
 MAX_HEADER_GAP = 2  # Rows of closer addresses mostly have one layout and age.
 CELL_TICK_ORDER = 2  # Of the difference from the row's tick.
@@ -53,7 +56,7 @@ SUBTICK_BITS = 5  # For the seconds.
 DIFFERENCE_ORDER = 3  # Crew members are about 4 grid cells apart on each axis.
 MAX_NEIGHBOUR_GAP = 12  # Rows whose addresses are farther apart are not of one crew.
 
-Header = tuple[Form | None, int]  # A row's layout, and its age in ticks.
+Header = tuple[int | None, int]  # A row's layout, and its age in ticks.
 Stamps = tuple[int | None, int | None, tuple[int, ...]]  # Position, telemetry and undated kinds.
 
 
@@ -74,7 +77,7 @@ def _read_gap(reader: BitReader, order: int) -> int:
 
 
 @cache_codes
-def _encode_header(writer: BitWriter, layout: Form | None, age: int) -> None:
+def _encode_header(writer: BitWriter, layout: int | None, age: int) -> None:
     writer.write_unsigned(LAYOUTS.index(layout))
     writer.write_unsigned(age, AGE_ORDER)
 
@@ -107,7 +110,7 @@ def write_rows(
     is_turn, value, size_bits = origin.is_turn, writer.value, writer.size_bits
     # A relay encodes each row about eight times to find how many fit, so the codes are cached.
     for row in rows:
-        address, form, tick, position, _, _, undated_kinds = row
+        address, form, tick, position, _, text_hash, undated_kinds = row
         gap, previous_address = address - previous_address, address
         is_short = (
             form is FIX_FORM
@@ -119,7 +122,8 @@ def write_rows(
             code, width = _encode_gap(gap, gap_order)
             value, size_bits = value << width | code, size_bits + width
         previous = header if gap <= MAX_HEADER_GAP else None  # It is probably of the same crew.
-        header = (None if is_short else form, frame_tick - tick)
+        layout = CALL_LAYOUT if text_hash > TEXT_HASH_MASK else form
+        header = (None if is_short else layout, frame_tick - tick)
         if header == previous:
             code = width = 1
         else:
@@ -145,7 +149,9 @@ def write_rows(
 def _encode_details(writer: BitWriter, row: Row) -> None:
     _write_stamps(writer, row)
     if row.form is FULL_FORM:
-        if writer.write_flag(row.text_hash != 0):
+        if row.text_hash > TEXT_HASH_MASK:
+            writer.write_bits(row.text_hash, CALL_HASH_BITS + TEXT_HASH_BITS)
+        elif writer.write_flag(row.text_hash != 0):
             writer.write_bits(row.text_hash, TEXT_HASH_BITS)
         if row.telemetry is not None:
             write_value(writer, TELEMETRY, row.telemetry.value)
@@ -247,15 +253,17 @@ def read_rows(reader: BitReader, origin: FrameOrigin) -> Rows:
         if not 0 <= (address := address + gap) < MAX_NODE_COUNT:
             raise MalformedFrameError(f"{address=} exceeds max_node_count={MAX_NODE_COUNT}")
         header = _read_header(reader, header if gap <= MAX_HEADER_GAP else None, frame_tick)
-        form, tick, text_hash = header[0], frame_tick - header[1], 0
+        layout, tick, text_hash = header[0], frame_tick - header[1], 0
         stamps: Stamps = (None, None, ())
-        if form is None:
+        if layout is None:
             form, stamps = FIX_FORM, (tick * TICK_MS, None, ())
-        elif form is not HEARTBEAT_FORM:
+        elif (form := FULL_FORM if layout == CALL_LAYOUT else FORMS[layout]) is not HEARTBEAT_FORM:
             stamps = _read_stamps(reader, form, tick)
         position_ms, telemetry_ms, undated_kinds = stamps
         position = telemetry = None
-        if form is FULL_FORM and reader.read_flag():
+        if layout == CALL_LAYOUT:
+            text_hash = reader.read_bits(CALL_HASH_BITS + TEXT_HASH_BITS)
+        elif form is FULL_FORM and reader.read_flag():
             text_hash = reader.read_bits(TEXT_HASH_BITS)
         if telemetry_ms is not None:
             value = read_value(reader, TELEMETRY)

@@ -1,0 +1,44 @@
+"""When a walk-in's message or call for help is acknowledged.
+
+No node can show it without the walk-in's identity, and the nodes that have acknowledged the
+identity may be off or out of range. So one boot of one node must be known to hold both.
+"""
+
+from cellmesh.protocol.core.records import Key, Message, Record, is_urgent
+
+Holder = tuple[int, int] | None  # An address, and the id of that node's boot.
+
+
+def needs_identity(record: Record) -> bool:
+    return isinstance(record, Message) or is_urgent(record)
+
+
+class IdentityHolders:
+    def __init__(self) -> None:
+        self._holders: set[Holder] = set()
+        # With their holders, which may lack the identity. The identity is sent instead of them.
+        self._waiting: dict[Key, tuple[Record, set[Holder]]] = {}
+
+    def note_record_holder(self, record: Record, holder: Holder) -> bool:
+        """Return whether `holder` can show `record`."""
+        waiting = self._waiting.pop(record.key, None)
+        if holder in self._holders:
+            return True
+        holders = waiting[1] if waiting and waiting[0] == record else set()
+        self._waiting[record.key] = record, holders | {holder}
+        return False
+
+    def note_identity_holder(self, holder: Holder) -> list[Record]:
+        """Return the waiting records that `holder` can show. The others are sent again."""
+        self._holders.add(holder)
+        waiting, self._waiting = self._waiting, {}
+        return [record for record, holders in waiting.values() if holder in holders]
+
+    def has_waiting_call(self) -> bool:
+        return any(is_urgent(record) for record, _ in self._waiting.values())
+
+    def filter_pending_records(self, pending: list[Record], identity: Record) -> list[Record]:
+        """Return what to send of `pending`, and forget the waiting records that have left it."""
+        self._waiting = {key: each for key, each in self._waiting.items() if each[0] in pending}
+        records = [each for each in pending if each.key not in self._waiting]
+        return [identity, *records] if self._waiting else records
