@@ -15,3 +15,22 @@ Four radios in a line at 1%, 20 seeds in process, from the write until the far e
 | Routine message | 25, 1,025 | 25, 1,025 |
 
 Positions still wait for a whole turn, which such a line seldom affords.
+
+## The fix delayed the next urgent message
+
+A model tester found that an urgent message 15 s after a call took far longer than before. The repeater had spent its whole reserve on that call:
+each turn with it was filled to about 107 bytes, and was repeated for peers that had no airtime for an echo.
+Now a turn that spends the reserve has only calls and acknowledgements, and a repeat leaves the reserve that mail leaves.
+
+Three radios around a repeater at 1%, five calls on each of six seeds, in seconds:
+
+| Variant | Call: median, worst | Message: median, worst |
+|---|---|---|
+| 0.5.0 | 22, 152 | 7, 137 |
+| The first fix | 5, 133 | 85, 297 |
+| Short turns | 3.5, 97 | 44, 277 |
+| Short turns, and the call log is no mail | 4, 431 | 55, 416 |
+| Short turns, and a repeat leaves 1.2 turns | 3, 97 | 28, 178 |
+| **Short turns, and a repeat leaves 0.5 turns** | 3, 97 | 17, 147 |
+
+On the line of four, the worst of 12 seeds went from 33 to 29 s. Test: `test_call_leaves_airtime_for_the_next_urgent_message`.

@@ -6,3 +6,12 @@
 - **Fix:** Every cell of a walk-in stays pending until its identity is acknowledged. While a call waits so, the identity gets the call's eager windows.
 - **Cost:** A walk-in's first acknowledgement comes with that of its identity.
 - **Test:** `test_cells_of_a_walk_in_are_acknowledged_only_with_its_identity`.
+
+## The identity had another holder
+
+Model testers then showed the same loss, for calls and for plain messages, when the walk-in had met one node and later wrote beside another.
+The first fix waited for any node's acknowledgement of the identity.
+
+Now one boot of one relay must have acknowledged both. After any other acknowledgement the walk-in sends its identity again.
+Attaching the identity to each record would have put every call into fragments. The cost is one more exchange after each boot of the walk-in, and with each new relay.
+Test: `test_walk_in_is_acknowledged_only_by_a_holder_of_its_identity`.

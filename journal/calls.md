@@ -31,8 +31,7 @@ If that owner is dead or wiped, the call stays active: a false alarm, which we p
 at most about 8 bytes and the text for each entry, and not as urgent. A reader that misses the clear of an earlier boot's call lists it as active until the log arrives.
 A call that 0.5.0 stored has no id, so a higher stamp still ends it.
 
-**Open.** One hash vouches for all text cells of an owner. So a restarted reader that lacks one place lists the emergency only in `calls` and `last_known`, until that place arrives
-(a model tester; `test_restarted_reader_shows_an_emergency_although_it_lacks_a_place`). A second hash needs room in each full row, and two halves of this one would vouch falsely once in 1,024 times.
+**Later fixes.** [A missing place hid the call](bug-place-hides-emergency.md), and [a cleared call stayed active](bug-cleared-call-stays-active.md).
 
 **Tests.** tests/protocol/test_calls.py, whose random histories check the invariant under wipes, restores and wrong clocks, and
 `test_calls_of_a_radio_out_of_range_reach_a_reader_that_was_off`.

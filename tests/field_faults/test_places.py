@@ -66,7 +66,7 @@ def test_checker_reports_a_reader_that_goes_back_to_an_old_place(start_mesh, mon
     mesh.write_cell("ana", PlaceWrite(5, None))
     mesh.wait_until(lambda: not read_places(mesh, "ben", "ana"), 60)
     mesh.advance(60)
-    monkeypatch.setattr(presence.Presence, "_has_texts", lambda *_: True)
+    monkeypatch.setattr(presence, "compute_named_mask", lambda *_: presence.TEXT_KINDS_MASK)
     monkeypatch.setattr(presence.Presence, "_is_replacement", lambda *_: False)
     apply_actions(mesh, "ben", "crash", "restore", "start")
     mesh.wait_until(lambda: read_places(mesh, "ben", "ana") == [DROP_POINT], 240)

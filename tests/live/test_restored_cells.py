@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from cellmesh.live.cell_mirror import CellMirror
+from cellmesh.live.node_store import mark_restored
 from cellmesh.protocol.core.owner import OwnCell
 from tests.support.live_mesh import (
     TIMEOUT_S,
@@ -120,6 +121,36 @@ def test_backup_of_a_deleted_database_gets_the_writes_of_its_replacement(tmp_pat
         for _ in range(2):
             replace_database(mesh, backup_path)
             assert read_cells(mesh) == expected
+
+
+def test_restore_keeps_the_writes_and_the_calls_of_a_replaced_disk(tmp_path):
+    with LiveMesh(tmp_path) as mesh:
+        mesh.run_drill("partition", "ana")
+        write_cells(mesh, "all clear", 39.37)
+        with mesh.connect("ana") as ana:
+            ana.set_emergency("hurt")
+        with restore_node_afterwards(mesh, "ana", tmp_path / "backup"):
+            mesh.run_drill("kill", "ana")
+            (mesh.data_directory / "nodes" / "1.cell-mirror").unlink()
+            shutil.rmtree(mesh.data_directory / "nodes" / "1")
+            mesh.run_drill("start", "ana")
+            expected = write_cells(mesh, "need help", 39.38)
+            with mesh.connect("ana") as ana:
+                ana.set_emergency("two trapped")
+            mark_restored(tmp_path / "backup")  # As `cellmesh restore` does.
+        assert read_cells(mesh)[:2] == expected[:2]
+        with mesh.connect("ana") as ana:
+            calls = [(call.text, call.active) for call in ana.get_node("ana").calls]
+        assert calls == [("hurt", True), ("two trapped", True)]
+
+
+def test_restored_database_takes_no_earlier_write_of_an_unrelated_mirror(tmp_path):
+    earlier, later = (
+        {"own/3": msgspec.msgpack.encode(OwnCell(x, text, x, True, None, write_time_ms=time_ms))}
+        for x, text, time_ms in ((9000, "all clear", 1000), (2000, "need help", 2000))
+    )
+    CellMirror(tmp_path / "0", "first", {}).write_records(earlier)
+    assert CellMirror(tmp_path / "0", "second", later).recover_records(is_restored=True) == {}
 
 
 def test_restored_node_knows_that_the_call_of_its_backup_has_ended(tmp_path):

@@ -192,6 +192,16 @@ def test_receipt_ends_a_replaced_call_and_no_later_one_of_its_boot(ana, ben, cho
     assert list_calls(cho, ana) == [("second", True), ("third", True)]
 
 
+def test_adopted_call_of_a_walk_in_is_acknowledged_only_with_its_identity(dee):
+    write_emergency(dee, "trapped")
+    call = dee.get_cell(dee, EMERGENCY)
+    dee.wipe().merge_records(call)
+    assert dee.take_events(CellAcknowledged) == []
+    for record in (call, dee.get_cell(dee, MEMBER)):
+        dee.state.note_held_elsewhere(record)
+    assert [each.copy.kind for each in dee.take_events(CellAcknowledged)] == [EMERGENCY]
+
+
 def test_owner_keeps_its_clear_over_a_higher_version_of_that_call(ana):
     write_emergency(ana, "trapped")
     call = ana.get_cell(ana, EMERGENCY)

@@ -1,6 +1,7 @@
-"""A call for help along a line of four radios under a duty cycle limit of 1%."""
+"""A call for help under a duty cycle limit of 1%."""
 
 import math
+import statistics
 from itertools import combinations
 
 import pytest
@@ -9,6 +10,8 @@ from cellmesh.node.writes import EmergencyWrite
 from cellmesh.scenario.model import Link, Node, NodeKind, RadioConfig, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
+from tests.support.inbox import read_texts
+from tests.support.open_bugs import measure_wait_s
 
 RADIO_COUNT = 4
 
@@ -28,3 +31,31 @@ def test_emergency_crosses_three_limited_hops_within_two_minutes(seed):
     mesh.advance(1200)
     mesh.write_cell(RADIO_COUNT - 1, EmergencyWrite("trapped"))
     mesh.wait_until(lambda: mesh.get_owner(0, RADIO_COUNT - 1).calls, 120)
+
+
+def iterate_message_delays_s(seed):
+    """Five times, a radio beside one repeater raises a call and 15 s later an urgent message."""
+    nodes = tuple(
+        Node(name, kind, 45, -120 + index / 100, 1.5, 22, ("#all",))
+        for index, (name, kind) in enumerate(
+            [("hill", NodeKind.REPEATER), *((x, NodeKind.HANDHELD) for x in ("desk", "ana", "ben"))]
+        )
+    )
+    links = tuple(
+        Link(first, second, math.inf if first else 125)
+        for first, second in combinations(range(len(nodes)), 2)
+    )
+    settings = Settings(seed=seed, duration_s=4000, radio=RadioConfig(max_duty_cycle=0.01))
+    mesh = Simulation(RunSetup(Scenario("star", settings, nodes, links=links)))
+    for index in range(5):
+        mesh.advance_to((300 + 555 * index) * 1_000_000)
+        mesh.write_cell("ana", EmergencyWrite(f"crew {index} is cut off below the east ridge"))
+        mesh.advance(15)
+        mesh.send_message("ana", "desk", text := f"mayday {index}", urgent=True)
+        yield measure_wait_s(mesh, lambda text=text: text in read_texts(mesh, "desk"), 500)
+
+
+def test_call_leaves_airtime_for_the_next_urgent_message():
+    delays_s = [each for seed in range(1, 7) for each in iterate_message_delays_s(seed)]
+    assert None not in delays_s
+    assert statistics.median(delays_s) <= 60, delays_s

@@ -26,8 +26,8 @@ Files of a data directory, besides those of docs/live-mesh.md:
 - `nodes/ADDRESS.inbox-watermark`: Only in an upgraded mesh: the node's `inbox_id` and cursors
   under the earlier release.
 
-A restored node keeps its later cells from `ADDRESS.cell-mirror`, unless it booted empty since the
-backup. A scenario's `restore` event stands for the whole disk, and so deletes that file.
+A restored node keeps its later cells from `ADDRESS.cell-mirror`. A scenario's `restore` event
+stands for the whole disk, and so deletes that file.
 
 A directory that was replaced by other means, such as `cp -a` or a filesystem rollback, boots too,
 and a torn copy is rebuilt or set aside. `ADDRESS.inbox-checkpoint` tells the node whether to

@@ -2,6 +2,7 @@
 
 A restored database gets the later writes from it, so the node neither shows nor sends an old value.
 The copy names the databases that its own has replaced, so a backup of one of those gets them too.
+A new disk names none. A backup that `cellmesh restore` has put there takes the later-dated writes.
 """
 
 import contextlib
@@ -14,8 +15,14 @@ import msgspec
 
 from cellmesh.errors import InputError
 from cellmesh.live.views import CELL_NAMES
-from cellmesh.protocol.core.call_log import OWN_CALLS_KEY, OwnCalls, join_own_calls
+from cellmesh.protocol.core.call_log import (
+    OWN_CALLS_KEY,
+    OwnCalls,
+    add_unrelated_call,
+    join_own_calls,
+)
 from cellmesh.protocol.core.owner import OWN_KEY_PREFIX, OwnCell
+from cellmesh.protocol.core.records import EMERGENCY
 from cellmesh.storage.conversion.cells import convert_own_cells
 from cellmesh.storage.conversion.old_records import OldRecords
 from cellmesh.storage.files import write_private_file
@@ -69,6 +76,13 @@ def _read_calls(records: Mapping[str, bytes]) -> OwnCalls:
     return OwnCalls() if data is None else msgspec.msgpack.decode(data, type=OwnCalls)
 
 
+def _is_dated_later(first: OwnCell, second: OwnCell) -> bool:
+    """Order the writes of two unrelated disks."""
+    if first.write_time_ms and second.write_time_ms:
+        return first.write_time_ms > second.write_time_ms
+    return first.stamp > second.stamp
+
+
 class CellMirror:
     def __init__(
         self,
@@ -89,7 +103,7 @@ class CellMirror:
         own = _read_cell(self._records, kind)
         return own is not None and not own.is_pending
 
-    def recover_records(self) -> dict[str, bytes]:
+    def recover_records(self, is_restored: bool = False) -> dict[str, bytes]:
         """Return the file's later writes, and update the attributes from the file."""
         file_id, records = self._read_file()
         replaced_ids = msgspec.json.decode(records.get(_REPLACED_IDS_KEY, b"[]"), type=set[str])
@@ -97,15 +111,22 @@ class CellMirror:
         is_related = is_replaced or file_id == self._database_id
         if is_related or self._is_database_new:
             self._replaced_ids = (replaced_ids | {file_id}) - {self._database_id, ""}
-        if not is_related:
+        if not (is_related or (is_restored and records)):
             return {}
         manual_record, recovered_records = records.get(_MANUAL_CELLS_KEY), {}
         stored_calls = _read_calls(self._records)
-        if (calls := join_own_calls(stored_calls, _read_calls(records))) != stored_calls:
+        calls = join_own_calls(stored_calls, _read_calls(records))
+        mirrored, stored = _read_cell(records, EMERGENCY), _read_cell(self._records, EMERGENCY)
+        if not is_related and mirrored and stored and mirrored.value != stored.value:
+            loser = stored if _is_dated_later(mirrored, stored) else mirrored
+            calls = add_unrelated_call(calls, loser.stamp, loser.value)
+        if calls != stored_calls:
             recovered_records[OWN_CALLS_KEY] = msgspec.msgpack.encode(calls)
         for kind, cell in CELL_NAMES.items():
             mirrored, stored = _read_cell(records, kind), _read_cell(self._records, kind)
-            if is_replaced and mirrored and stored and not mirrored.is_adopted:
+            if not is_related and mirrored and stored and not _is_dated_later(mirrored, stored):
+                continue
+            if file_id != self._database_id and mirrored and stored and not mirrored.is_adopted:
                 # Its stamp may be from a clock that had started again.
                 is_outranked = mirrored.stamp <= stored.stamp and mirrored.value != stored.value
                 mirrored.stamp = stored.stamp + 1 if is_outranked else mirrored.stamp

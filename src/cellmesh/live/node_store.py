@@ -131,7 +131,7 @@ class NodeStore(SqliteStore):
         self._cell_mirror = CellMirror(
             self._directory, self.settings.database_id, records, self.settings.manual_cells
         )
-        recovered_records = self._cell_mirror.recover_records()
+        recovered_records = self._cell_mirror.recover_records(is_restored)
         is_old_copy = is_restored or bool(self._cell_mirror.recovered_cells)
         if self._provisioning:
             if is_old_copy:

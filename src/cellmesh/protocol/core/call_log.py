@@ -100,6 +100,15 @@ def join_own_calls(stored: OwnCalls, other: OwnCalls) -> OwnCalls:
     return OwnCalls(max(stored.log_stamp, other.log_stamp) + 1, log, True, numbers)
 
 
+def add_unrelated_call(calls: OwnCalls, stamp: int, value: str) -> OwnCalls:
+    """Log an emergency cell's version that has lost against one of another disk."""
+    entries = [
+        _end_entry(x) if x.call.number <= calls.ended_numbers.get(x.call.session_id, 0) else x
+        for x in _unpack_entries([(stamp, value)])
+    ]
+    return join_own_calls(calls, OwnCalls(stamp, _pack_log(0, entries)))
+
+
 class CallLogs:
     def __init__(self, context: NodeContext, store: RecordStore) -> None:
         self._context = context

@@ -40,6 +40,7 @@ from cellmesh.protocol.core.records import (
     create_copy,
     freeze_value,
     is_newer_cell,
+    is_urgent,
 )
 from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row, build_row
 from cellmesh.protocol.core.store import RecordStore
@@ -182,11 +183,12 @@ class Owner:
                 self._restamp_cell(kind, cell.stamp + 1)
         else:
             self._undated_kinds.discard(kind)
-            adopted = OwnCell(cell.stamp, cell.value, cell.stamp, False, None, is_adopted=True)
+            is_pending = is_urgent(cell) and MEMBER in self._own  # See `identity_holders.py`.
+            adopted = OwnCell(cell.stamp, cell.value, cell.stamp, is_pending, None, is_adopted=True)
             if kind in CLIENT_TEXT_KINDS:
                 adopted.write_time_ms = get_write_time_ms(self._store, cell)
             self._set_cell(kind, adopted, DISTANT_PAST_US, True)
-            if kind in CLIENT_KINDS:
+            if kind in CLIENT_KINDS and not is_pending:
                 self._context.emit_event(CellAcknowledged(create_copy(self._context.network, cell)))
 
     def acknowledge_cell(self, cell: Cell) -> None:

@@ -216,6 +216,10 @@ class GossipQueue:
             for item in self._items.values()
         )
 
+    def has_unsent_call(self) -> bool:
+        """Return whether a call for help is unsent, requested or known to be lost."""
+        return any(item.is_urgent and not item.is_repeat for item in self._items.values())
+
     def has_waiting_mail(self) -> bool:
         """Return whether a message or a text cell is unsent, requested or known to be lost."""
         return any(_is_mail(item.record) and not item.is_repeat for item in self._items.values())
