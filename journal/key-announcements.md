@@ -23,7 +23,8 @@ Seconds until the whole crew has three revocations, in process, over 6 to 10 see
 The own windows came from soak seed 9107422. One radio with the old key stood among busy radios with the new one, so the quiet
 time was not that of its clock. There, heard answers had also spent the relays' budget for turns. So a node has two budgets: one for all that it
 sends, and one for the answers that it sends or hears. Each node that joins the key refunds both, which a revoked radio cannot feign.
-The refund changed one of eight runs, from 458 to 398 s.
+The refund changed one of eight runs, from 458 to 398 s. A node that learns a revocation regains both budgets whole. In seed 1008 of `--fire-day --season`, one had spent them
+behind a one-way link, and passed its own revocation on 800 s after it had learnt the other; now it takes 20 s.
 
 Rejected on paper: to keep the old key for a while after learning of a revocation late. The record would then travel by push, but a returning
 radio would resend the mesh's new data under the stolen key.

@@ -1,7 +1,7 @@
 """How soon a revocation, and the network key with it, reaches nodes that are far or were away."""
 
 import math
-from itertools import combinations, pairwise
+from itertools import combinations, pairwise, product
 
 import pytest
 
@@ -9,12 +9,16 @@ from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import REVOCATION, ROSTER
 from cellmesh.protocol.interface import OwnerState
+from cellmesh.protocol.sync.announcements import ANSWER_RESERVE_TURNS
 from cellmesh.scenario.model import Link, Node, NodeKind, RadioConfig, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
-from cellmesh.soak.findings import TIMING_KINDS
-from cellmesh.soak.search import CaseKey, evaluate_case
-from tests.field_faults.test_roster import change_roster, view_roster, wait_for_text
+from tests.field_faults.test_roster import (
+    change_roster,
+    ignore_revocations,
+    view_roster,
+    wait_for_text,
+)
 
 LINK_LOSS_DB = 125
 # A group that rejoins later reports running radios gone.
@@ -110,8 +114,42 @@ def test_late_entry_precedes_a_backlog_of_messages_on_a_single_path():
     assert len(mesh.get_node("ridge-far")._state.store.rings.get(2, ())) < len(ids) / 8
 
 
+def test_node_that_learns_a_revocation_announces_its_own_despite_a_spent_budget(start_mesh):
+    mesh = start_mesh(("ana", "ben", "cho", "dev"), duration_s=3600)
+    ignore_revocations(mesh, "cho")
+    mesh.apply_action("crash", ["dev"])
+    mesh.apply_action("partition", ["ben", "cho"])
+    change_roster(mesh, "revoke", "dev")
+    change_roster(mesh, "revoke", "cho", writer="ben")
+    mesh.advance(2000)  # The frames of "cho" spend the budget of "ben".
+    mesh.apply_action("heal")
+    mesh.wait_until(lambda: has_revocation(mesh, ["ben"], "dev"), 300)
+    announcer = mesh.get_node("ben")._gossip._announcer
+    assert announcer._own_budget.get_available_us(ANSWER_RESERVE_TURNS) < (
+        mesh._read_monotonic_us("ben")
+    )
+    mesh.wait_until(lambda: has_revocation(mesh, ["ana"], "cho"), 300)
+
+
 class RosterLagError(AssertionError):
     pass
+
+
+def measure_entry_delay_s(seed):
+    """An entry is signed in a cut-off end of a chain, which heals as both ends have a backlog."""
+    names = ["ana", *(f"hop-{index}" for index in range(6)), "ben"]
+    mesh = start_linked_mesh(names, pairwise(names), seed=seed)
+    mesh.advance(400)
+    mesh.apply_action("partition", names[:2])
+    change_roster(mesh, "channels", "ben", "#all #task-force")
+    mesh.advance(300)
+    for name, index in product(("ana", "ben"), range(120)):
+        mesh.send_message(name, "#all", f"report {index} from the north flank")
+    mesh.apply_action("heal")
+    start_us = mesh.now_us
+    mesh.wait_until(lambda: "#task-force" in mesh.get_owner("ben", "ben").member.channels, 1500)
+    assert mesh.get_owner("ben", "ben").member.channels == ("#all", "#task-force")
+    return (mesh.now_us - start_us) / 1e6
 
 
 @pytest.mark.slow
@@ -119,9 +157,5 @@ class RosterLagError(AssertionError):
     strict=True, raises=RosterLagError, reason="journal/bug-roster-converges-late.md"
 )
 def test_entry_that_a_chain_missed_is_repaired_during_a_backlog():
-    key = CaseKey(9100096, is_fire_day=True, has_roster_changes=True)
-    findings = {each.kind: each for each in evaluate_case(key).findings}
-    assert findings.keys() <= TIMING_KINDS | {"message_stalled"}  # That is the backlog.
-    if lag := findings.get("roster_not_converged"):
-        assert lag.description.count("'channels'") == 1 and "revocation" not in lag.description
-        raise RosterLagError(lag.description)
+    if (delay_s := max(map(measure_entry_delay_s, range(1, 11)))) > 120:
+        raise RosterLagError(f"{delay_s=}")

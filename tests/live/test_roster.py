@@ -202,6 +202,10 @@ def test_added_radio_is_named_and_answered_before_its_entry_arrives(tmp_path):
             for name in ("dev", "address-4"):
                 with pytest.raises(RequestRefusedError, match="has not heard of"):
                     ben.get_node(name)
+        output = run_command(
+            mesh, "ben", "roster", "set", "cho", "--name", "DEV", expected_status=2
+        )
+        assert "is or was a name of 'dev'" in output
         directory = DataDirectory(mesh.data_directory)
         launch_manifest = msgspec.structs.replace(
             directory.read_manifest(), node_names=(REPEATER, *RADIOS), added_radios=()

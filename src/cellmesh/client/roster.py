@@ -70,13 +70,16 @@ class RosterClient(NodeClient):
         )
         try:
             addition = requests.AddRadio(stored.key, identity, channel_names)
-            return self._send_request(addition, RosterEntry)
+            entry = self._send_request(addition, RosterEntry)
         except RequestRefusedError as error:
             if identity.name in earlier_names:
                 raise
             raise UnavailableError(
                 f"{identity.name!r} runs as a walk-in, but is not on the roster: {error}"
             ) from error
+        with lock_administrator_file(self._directory):
+            self._record_name(self._read_current_file(), entry.name, entry, "added")
+        return entry
 
     def set_radio(
         self, name: str, *, roster_name: str | None = None, channels: Sequence[str] | None = None
@@ -90,8 +93,7 @@ class RosterClient(NodeClient):
             request = requests.SetRadio(stored.key, name, roster_name, channel_names)
             entry = self._send_request(request, RosterEntry)
             if roster_name is not None:
-                names = stored.names | {_get_name_key(roster_name): entry.address}
-                self._record_change(msgspec.structs.replace(stored, names=names), entry, "renamed")
+                self._record_name(stored, roster_name, entry, "renamed")
         return entry
 
     def revoke_radio(self, name: str) -> RosterEntry:
@@ -128,10 +130,20 @@ class RosterClient(NodeClient):
         """The node may lack the change that gave `name` to a radio other than the subject."""
         if (address := stored.names.get(_get_name_key(name))) is None:
             return
-        if subject_name is None or self.get_node(subject_name).address != address:
-            names = self._directory.read_manifest().map_node_names()
-            owner_name = names.get(address, f"address-{address}")
+        owner_name = self._directory.read_manifest().map_node_names().get(address)
+        if subject_name is None:  # An addition whose signer has lost its disk can be repeated.
+            is_own = _get_name_key(owner_name or "") == _get_name_key(name)
+        else:
+            is_own = self.get_node(subject_name).address == address
+        if not is_own:
+            owner_name = owner_name or f"address-{address}"
             raise RequestRefusedError(f"{name=} is or was a name of {owner_name!r}")
+
+    def _record_name(
+        self, stored: AdministratorFile, name: str, entry: RosterEntry, action: str
+    ) -> None:
+        names = stored.names | {_get_name_key(name): entry.address}
+        self._record_change(msgspec.structs.replace(stored, names=names), entry, action)
 
     def _record_change(self, contents: AdministratorFile, entry: RosterEntry, action: str) -> None:
         try:

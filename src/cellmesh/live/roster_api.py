@@ -45,7 +45,8 @@ class RosterApi:
         if name not in self._names.values():
             self._reload_names()
         for address, each in self._names.items():
-            if each == name:
+            # A node with an earlier manifest may have given an added radio's name to another.
+            if each == name and address < self._manifest.scenario_node_count:
                 return address
         pairs = self._list_names()
         # A client may have got a message before its sender's name.
@@ -56,7 +57,7 @@ class RosterApi:
         if len(addresses) > 1:
             raise InputError(
                 f"concurrent roster changes gave {name=} to {len(addresses)} radios; "
-                "use a provisioned name"
+                f"use {' or '.join(f'address-{each}' for each in sorted(addresses))}"
             )
         return addresses.pop()
 
@@ -127,6 +128,7 @@ class RosterApi:
 
     def _parse_unused_name(self, text: str, address: int) -> str:
         name = _parse_new_name(text)
+        self._reload_names()
         for other_name, other in self._list_names():
             if other != address and get_lookup_key(other_name) == get_lookup_key(name):
                 owner_name = self.get_name(self._get_node()[0], other)

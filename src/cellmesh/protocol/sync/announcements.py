@@ -198,9 +198,7 @@ class KeyAnnouncer:
     def _note_other_key(self, slot: int, margin_db: float, request_us: int, now_us: int) -> None:
         grid, self._is_turn_due = self._grid, True
         self._other_offset_us = grid.get_start_us(slot) - request_us
-        if joined_count := self._framer.take_joined_count():
-            self._own_budget.refund_turns(REFUND_TURN_COUNT * joined_count)
-            self._answer_budget.refund_turns(REFUND_TURN_COUNT * joined_count)
+        self._refund_turns(REFUND_TURN_COUNT * self._framer.take_joined_count())
         if now_us > self._refused_us + grid.catch_up_us:
             self._wait_end_us = now_us + ANSWER_WAIT_LAPS * grid.lap_us
             self._is_answer_long = True
@@ -210,6 +208,10 @@ class KeyAnnouncer:
             rank /= 2 ** (margin_db // RANK_HALVING_DB)
             delay_rounds = 0.5 + DOUBLING_ROUNDS * math.log2(1 + rank)
             self._plan_answer(now_us + round(delay_rounds * grid.round_us))
+
+    def _refund_turns(self, turn_count: int) -> None:
+        self._own_budget.refund_turns(turn_count)
+        self._answer_budget.refund_turns(turn_count)
 
     def _plan_answer(self, earliest_us: int) -> None:
         grid, rng, budgets = self._grid, self._context.rng, (self._own_budget, self._answer_budget)
@@ -227,8 +229,9 @@ class KeyAnnouncer:
     def _merge_fragment(self, fragment: Fragment, now_us: int) -> None:
         if (record := self._fragmenter.merge_fragment(fragment)) is None:
             return
-        if isinstance(record, Cell) and record.kind == REVOCATION:
-            self._state.merge_record(record, DISTANT_PAST_US, now_us)
+        is_revocation = isinstance(record, Cell) and record.kind == REVOCATION
+        if is_revocation and self._state.merge_record(record, DISTANT_PAST_US, now_us):
+            self._refund_turns(BURST_TURN_COUNT)  # Its neighbours lack the new key.
         if not (isinstance(record, Cell) and self._state.roster.has_revocation(record)):
             # A forged record with the same fingerprint would hide the authentic one.
             self._fragmenter = Fragmenter(self._context.network)
