@@ -323,13 +323,13 @@ def test_each_call_for_help_is_a_write_of_its_own(history, value, is_merged):
     assert history.list_broken_promises() == ({"versions": ["call_merged"]} if is_merged else {})
 
 
-@pytest.mark.parametrize("identified_s", [11, 13, None])
-def test_call_of_a_walk_in_is_acknowledged_only_once_it_can_be_shown(history, identified_s):
+@pytest.mark.parametrize(("node", "identified_s"), [(1, 11), (1, 13), (1, None), (2, 10)])
+def test_call_of_a_walk_in_is_acknowledged_only_once_it_can_be_shown(history, node, identified_s):
     history.remove_from_roster(0)
     copy = history.write(0, 10, "+1 trapped", EMERGENCY)
     history.record(1, 11, "held_copies", [copy])
     if identified_s:
-        history.record(1, identified_s, "identity", 0)
+        history.record(node, identified_s, "identity", 0)
     history.record(0, 12, "cell_acknowledgement", copy)
     expected = {} if identified_s == 11 else {"durability": ["acknowledged_call_invisible"]}
     assert history.list_broken_promises() == expected

@@ -139,7 +139,11 @@ def test_message_that_an_unrelated_one_overtook_is_lost_only_once_it_stalls(
     history.deliver(1, 31, history.send(0, 30, "node-1"))
     history.add_action(heal_s, "heal")
     assert history.count_violations() == ({"loss_without_gap_notice": 1} if is_lost else {})
-    assert len(history.check().undelivered_messages) == (not is_lost)
+    result = history.check()
+    assert [each.kind for each in result.undelivered_messages] == ["undelivered_predecessor"] * (
+        not is_lost
+    )
+    assert set(result.undelivered_messages) <= set(result.violations)
 
 
 def test_last_message_to_a_reader_is_due_after_it_has_left_the_ring(history):
@@ -239,3 +243,31 @@ def test_held_message_of_a_revoked_sender_needs_a_gap_notice(history, is_noticed
     if is_noticed:
         history.notice_gap(1, 31, message)
     assert history.list_broken_promises() == ({} if is_noticed else WITHHELD)
+
+
+def test_overtaken_message_that_only_its_reader_holds_is_undelivered(history):
+    first = history.send(0, 10, "node-1")
+    history.restart(0, 20, "wipe")
+    history.deliver(1, 31, history.send(0, 30, "node-1"))
+    history.hold(1, 1500, first)
+    result = history.check()
+    assert [each.kind for each in result.violations] == ["undelivered_predecessor"]
+    assert result.summary["promises"]["message_order"]["outcome"] == "missed"
+
+
+@pytest.mark.parametrize(("identified_s", "is_early"), [(12, False), (13, True)])
+def test_direct_message_of_a_walk_in_is_acknowledged_only_with_its_identity(
+    history, identified_s, is_early
+):
+    history.remove_from_roster(0)
+    history.deliver(1, 20, send_through_holder(history))
+    history.record(2, identified_s, "identity", 0)
+    expected = {"durability": ["ack_without_second_holder"]} if is_early else {}
+    assert history.list_broken_promises() == expected
+
+
+@pytest.mark.parametrize(("revoked_s", "expected"), [(1210, STALLED), (1209, {})])
+def test_revocation_excuses_no_earlier_stall(history, revoked_s, expected):
+    send_through_holder(history)
+    history.record(2, revoked_s, "roster_write", 0, True, None)
+    assert history.list_broken_promises() == expected

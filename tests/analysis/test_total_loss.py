@@ -134,7 +134,7 @@ def test_outage_subtracts_its_duration_from_the_final_connection_to_a_holder(
     history.deliver(1, 31, history.send(0, 30, "node-1"))
     history.add_action(2100, "heal")
     add_outages(history, [2200], duration_s)
-    assert history.check().summary["undelivered_message_count"] == expected_count
+    assert history.check().summary["undelivered_predecessor_count"] == expected_count
 
 
 def test_outage_cuts_off_all_nodes_but_one(history):

@@ -29,6 +29,7 @@ SUMMARY_AT_LIMITS = {
         for kind in ("position", "telemetry", "status")
     },
     "undelivered_message_count": 0,
+    "undelivered_predecessor_count": 0,
     "message_delivery_ratio": 1,
     "catch_up_delay_s": {"max": 0},
     "convergence_s": 120,

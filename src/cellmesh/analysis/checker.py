@@ -32,8 +32,8 @@ from cellmesh.analysis.truth.run import Run
 from cellmesh.analysis.verdicts import judge_promises
 from cellmesh.analysis.violations import (
     SEPARATELY_COUNTED_KINDS,
-    TIMING_KINDS,
     UNAVOIDABLE_KINDS,
+    UNDELIVERED_KINDS,
     ViolationKind,
     ViolationLog,
 )
@@ -42,12 +42,15 @@ SUMMARY_FILE_NAME = "summary.json"
 SUMMARY_FORMAT_VERSION = 2
 PROMISE_KEYS = ("safety_violation_count", "false_gone_count", "late_gone_count")
 BROKEN_PROMISE_EXIT_STATUS = 1
+_UNLISTED_KINDS = (ViolationKind.STUCK_COPY, ViolationKind.UNDELIVERED_MESSAGE, *UNAVOIDABLE_KINDS)
 
 
 @dataclass(frozen=True, slots=True)
 class CheckResult:
     summary: Figures
-    violations: list[NamedViolation]  # In time order, with false and late gone reports.
+    # In time order, with false and late gone reports. An `undelivered_predecessor` is listed too:
+    # it breaks no promise yet, but the inbox does not show that it is missing.
+    violations: list[NamedViolation]
     stuck_copies: list[NamedViolation]
     lags: list[NamedLag]  # What converged last in each quiet period, latest first.
     undelivered_messages: list[NamedViolation]  # Still within reach when the run ended.
@@ -131,10 +134,10 @@ def check_run(
         file.write(json.dumps(summary, indent=2, allow_nan=False) + "\n")
     return CheckResult(
         summary,
-        [each for each in violations if each.kind not in (*TIMING_KINDS, *UNAVOIDABLE_KINDS)],
+        [each for each in violations if each.kind not in _UNLISTED_KINDS],
         [each for each in violations if each.kind == ViolationKind.STUCK_COPY],
         lags,
-        [each for each in violations if each.kind == ViolationKind.UNDELIVERED_MESSAGE],
+        [each for each in violations if each.kind in UNDELIVERED_KINDS],
     )
 
 

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from cellmesh.analysis.metrics.percentiles import Figures
 from cellmesh.analysis.report.formatting import format_count, format_duration, format_share
-from cellmesh.analysis.violations import ViolationKind
+from cellmesh.analysis.violations import UNDELIVERED_KINDS, ViolationKind
 
 MAX_STALENESS_S = 60
 MAX_CONVERGENCE_S = 120
@@ -96,7 +96,9 @@ def _judge_inboxes(summary: Figures) -> Verdict:
     if summary["message_delivery_ratio"] < 1:
         share = format_share(1 - summary["message_delivery_ratio"])
         return Verdict(Outcome.MISSED, f"{share} of deliveries between nodes in contact failed.")
-    if summary["catch_up_delay_s"]["max"] is None or summary["undelivered_message_count"]:
+    if summary["catch_up_delay_s"]["max"] is None or any(
+        summary[f"{kind}_count"] for kind in UNDELIVERED_KINDS
+    ):
         return Verdict(Outcome.MISSED, "A node never got a message that a node in contact held.")
     return _judge_checked_count(summary["inbox_message_count"], "received message")
 

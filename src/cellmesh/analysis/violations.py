@@ -26,10 +26,11 @@ The kinds of safety violation:
 - `position_out_of_tolerance`: The stored position is farther than `position_tolerance_m` from the
   fix.
 - `ack_without_owner_copy`, `ack_without_second_holder`: At the acknowledgement, the owner had not
-  synced the write; or no other node had held the version or synced the message.
+  synced the write; or no other node had held the version or synced the message. A walk-in's direct
+  message also needs its identity at another node.
 - `acknowledged_write_lost`: An acknowledged version left the owner's disk without a later write.
   Or an acknowledged message within the ring is held nowhere, and a holder evicted it.
-- `acknowledged_call_invisible`: A walk-in's call was acknowledged before another node listed it.
+- `acknowledged_call_invisible`: No other node had both a walk-in's acknowledged call and identity.
 - `held_copy_lost`: A node held an acknowledged version, and booted from that disk without it.
 - `unacknowledged_message_evicted`: A sender dropped a message before its acknowledgement.
 - `message_expired_early`: A sender was told that a message within the ring had expired.
@@ -131,6 +132,7 @@ class ViolationKind(StrEnum):
     LATE_GONE = "late_gone"
     STUCK_COPY = "stuck_copy"
     UNDELIVERED_MESSAGE = "undelivered_message"
+    UNDELIVERED_PREDECESSOR = "undelivered_predecessor"
     LATE_AFTER_DISK_LOSS = "late_after_disk_loss"
     SHOWN_THROUGH_CARRIER = "shown_through_carrier"
     UNORDERED_AFTER_DISK_LOSS = "unordered_after_disk_loss"
@@ -142,7 +144,8 @@ UNAVOIDABLE_KINDS = (
     ViolationKind.SHOWN_THROUGH_CARRIER,
     ViolationKind.UNORDERED_AFTER_DISK_LOSS,
 )
-TIMING_KINDS = (ViolationKind.STUCK_COPY, ViolationKind.UNDELIVERED_MESSAGE)  # Slow, not wrong.
+UNDELIVERED_KINDS = (ViolationKind.UNDELIVERED_MESSAGE, ViolationKind.UNDELIVERED_PREDECESSOR)
+TIMING_KINDS = (ViolationKind.STUCK_COPY, *UNDELIVERED_KINDS)  # Slow, not wrong.
 SEPARATELY_COUNTED_KINDS = (
     ViolationKind.FALSE_GONE,
     ViolationKind.LATE_GONE,

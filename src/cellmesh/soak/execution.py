@@ -115,7 +115,9 @@ def run_case(
             ]
         findings += (
             Finding(each.kind, str(each))
-            for each in (*violations, *result.stuck_copies, *result.undelivered_messages)
+            for each in dict.fromkeys(
+                (*violations, *result.stuck_copies, *result.undelivered_messages)
+            )
         )
         radio = context.simulation.provisionings[0].network.radio
         findings += check_convergence(result, radio, output_directory)

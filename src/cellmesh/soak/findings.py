@@ -10,6 +10,7 @@ TIMING_KINDS = frozenset(
         "backlog_exceeds_channel",
         "stuck_copy",
         "undelivered_message",
+        "undelivered_predecessor",
         "unconfirmed_delivery",
         "call_not_converged",
         "roster_not_converged",

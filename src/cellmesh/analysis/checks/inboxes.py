@@ -32,6 +32,7 @@ class _Wait(NamedTuple):
     since_us: int  # The start of that disk, or its last entry for an earlier message.
     end_us: int
     is_overtaken: bool
+    has_reset_notice: bool
 
 
 def check_inboxes(run: Run, exemptions: InboxExemptions, log: ViolationLog) -> None:
@@ -41,6 +42,7 @@ def check_inboxes(run: Run, exemptions: InboxExemptions, log: ViolationLog) -> N
             checker.check_held_messages(reader, disk)
     for messages in run.ledger.by_sender.values():
         checker.check_sender(messages)
+    checker.report_waiting_messages()
 
 
 def _is_destroyed(run: Run, message: Message) -> bool:
@@ -58,12 +60,23 @@ def _is_destroyed(run: Run, message: Message) -> bool:
     )
 
 
+def _has_reset_notice(disk: Disk, sender: int) -> bool:
+    return any(reset.event.owner == sender for reset in disk.resets)
+
+
+def _classify_undelivered(is_overtaken: bool, has_reset_notice: bool) -> ViolationKind:
+    is_silent = is_overtaken and not has_reset_notice
+    return ViolationKind.UNDELIVERED_PREDECESSOR if is_silent else ViolationKind.UNDELIVERED_MESSAGE
+
+
 class _InboxChecker:
     def __init__(self, run: Run, exemptions: InboxExemptions, log: ViolationLog) -> None:
         self._run = run
         self._exemptions = exemptions
         self._log = log
         self._reported: set[tuple[int, Message]] = set()  # A restored disk repeats a finding.
+        # (reader, message): held on its last disk, and not yet withheld for too long.
+        self._waiting: list[tuple[int, Message]] = []
 
     def check_held_messages(self, reader: int, disk: Disk) -> None:
         for message in dict.fromkeys(disk.records.values()):
@@ -83,9 +96,24 @@ class _InboxChecker:
                     self._check_disk(addressed, reader, disk, waits)
         last_by_recipient = {each.recipient: each for each in messages if each.holdings}
         for message, message_waits in waits.items():
-            if message.holdings and message.sender not in self._run.roster.revoked_us:
+            if message.holdings:
                 is_last = last_by_recipient[message.recipient] is message
                 self._check_waits(message, message_waits, is_last)
+
+    def report_waiting_messages(self) -> None:
+        """Call this last, so that it hides no worse finding."""
+        end_us = self._run.history.end_us
+        start_us = self._run.outages.subtract_usable_time(end_us, SETTLED_CONNECTION_US)
+        for reader, message in self._waiting:
+            held_us = max(start_us, message.holdings[reader][-1][0])
+            if self._measure_contact_us(reader, held_us, end_us) >= SETTLED_CONNECTION_US:
+                disk = self._run.ledger.disks[reader][-1]
+                later_messages = self._run.ledger.by_sender[message.sender][message.order + 1 :]
+                kind = _classify_undelivered(
+                    any(each in disk.inbox for each in later_messages),
+                    _has_reset_notice(disk, message.sender),
+                )
+                self._report(end_us, kind, reader, message, "is on the reader's disk, not shown")
 
     def _report(
         self, time_us: int, kind: ViolationKind, reader: int, message: Message, cause: str
@@ -132,7 +160,10 @@ class _InboxChecker:
         if passed_us < NEVER_US:
             cause = f"is on the reader's disk, whose inbox passed it at {format_time(passed_us)}"
             self._report(max(held_us, passed_us), kind, reader, message, cause)
-        elif boot_us >= 0 and disk.end_us - held_us >= STALL_US:
+            return
+        if disk is run.ledger.disks[reader][-1]:
+            self._waiting.append((reader, message))
+        if boot_us >= 0 and disk.end_us - held_us >= STALL_US:
             entries_us = map(disk.get_resolved_us, messages[: message.order])
             since_us = max(held_us, boot_us, *(each for each in entries_us if each < NEVER_US))
             if self._measure_contact_us(reader, since_us, disk.end_us) >= STALL_US:
@@ -156,6 +187,7 @@ class _InboxChecker:
         """Report the lost ones of `messages`, and add the other missing ones to `waits`."""
         resolved = [each for each in messages if disk.get_resolved_us(each) < NEVER_US]
         resolved_count, since_us = 0, disk.start_us
+        has_reset = _has_reset_notice(disk, messages[0].sender)
         for message in messages:
             if (resolved_us := disk.get_resolved_us(message)) < NEVER_US:
                 resolved_count, since_us = resolved_count + 1, max(since_us, resolved_us)
@@ -174,7 +206,8 @@ class _InboxChecker:
             elif message.sent_us < disk.end_us and not self._run.ledger.was_off_channel(
                 message, reader, disk.end_us
             ):
-                waits[message].append(_Wait(reader, since_us, disk.end_us, bool(later_messages)))
+                wait = _Wait(reader, since_us, disk.end_us, bool(later_messages), has_reset)
+                waits[message].append(wait)
 
     def _is_skipped(
         self, message: Message, later_messages: list[Message], reader: int, disk: Disk
@@ -195,7 +228,7 @@ class _InboxChecker:
     def _check_waits(self, message: Message, waits: list[_Wait], is_last: bool) -> None:
         """With `is_last`, no later message will link to it, so its holders must retain it."""
         run = self._run
-        readers, starts_us, ends_us, _ = np.array(waits, np.int64).T
+        readers, starts_us, ends_us, *_ = np.array(waits, np.int64).T
         final_us = run.outages.subtract_usable_time(run.history.end_us, SETTLED_CONNECTION_US)
         # Each reader has two windows: its whole wait, and the end of the run on that disk.
         final_starts_us = run.disks.find_last_losses_us(readers, ends_us - 1).clip(final_us)
@@ -204,7 +237,7 @@ class _InboxChecker:
             self._list_due_holdings(message) if is_last else message.list_holdings(),
             np.tile(readers, 2),
             np.append(starts_us, final_starts_us),
-            np.tile(ends_us, 2),
+            np.tile(ends_us, 2).clip(max=run.roster.revoked_us.get(message.sender, NEVER_US)),
         ).reshape(2, -1)
         for wait, total_us, last_us in zip(waits, reachable_us, final_reachable_us, strict=True):
             if total_us >= STALL_US and message.has_left_sender:
@@ -212,7 +245,7 @@ class _InboxChecker:
                 if wait.is_overtaken:
                     kind = ViolationKind.LOSS_WITHOUT_GAP_NOTICE
             elif last_us >= SETTLED_CONNECTION_US:
-                kind = ViolationKind.UNDELIVERED_MESSAGE
+                kind = _classify_undelivered(wait.is_overtaken, wait.has_reset_notice)
             else:
                 continue
             cause = f"never arrives, in {format_time(total_us)} of connection to a holder"

@@ -28,7 +28,7 @@ def check_messages(run: Run, log: ViolationLog) -> None:
     for message in run.ledger.reused_keys:
         _report_at_sender(log, message.sent_us, ViolationKind.VERSION_REUSED, message)
     for message in run.ledger.messages:
-        _check_holders(message, log)
+        _check_holders(run, message, log)
         _check_gap_notices(run, message, log)
     check_inboxes(run, exemptions, log)
 
@@ -139,7 +139,7 @@ def _check_late_delivery(
     log.add(event.time_us, kind, event.node, message.sender, detail)
 
 
-def _check_holders(message: Message, log: ViolationLog) -> None:
+def _check_holders(run: Run, message: Message, log: ViolationLog) -> None:
     sender, acknowledged_us = message.sender, message.acknowledged_us
     if sender in message.holdings:
         evicted_us = message.holdings[sender][0][1]
@@ -153,7 +153,7 @@ def _check_holders(message: Message, log: ViolationLog) -> None:
     elif not any(
         node != sender and message.get_first_held_us(node) <= acknowledged_us
         for node in message.holdings
-    ):
+    ) or (message.is_direct and run.identities.list_other_holders(sender, acknowledged_us) == []):
         _report_at_sender(log, acknowledged_us, ViolationKind.ACK_WITHOUT_SECOND_HOLDER, message)
     elif message.evictions:  # Otherwise only wipes and restores have removed copies.
         last_held_us = max(spans[-1][1] for spans in message.holdings.values())

@@ -80,6 +80,7 @@ Keys of summary.json:
   For that, the reader must have run for 15.5 minutes, or since before the shutdown.
 - `undelivered_message_count`: Pairs of a message and a reader whose last disk has neither it nor
   its gap notice, although the reader was connected to a holder for the last 120 s of the run.
+  `undelivered_predecessor_count` has instead those that a later message passed without any notice.
 - `stuck_copy_count`: Reader and owner pairs in which one copy did not change through 15 connected
   minutes, while another reader held a newer version, stored since the owner last lost a disk. For
   a missing copy, as of an owner that stays gone, it is enough that the owner stored one. A stuck

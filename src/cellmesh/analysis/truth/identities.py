@@ -32,7 +32,8 @@ class Identities:
         """Return when each node had the identity, or None if `message` is readable without one."""
         return self._holders.get(message.sender) if message.is_direct else None
 
-    def is_known_elsewhere(self, owner: int, time_us: int) -> bool:
-        """Return whether another node had listed `owner` by `time_us`."""
-        holders = self._holders.get(owner)
-        return holders is None or bool((holders.starts_us[holders.keys != owner] <= time_us).any())
+    def list_other_holders(self, owner: int, time_us: int) -> list[int] | None:
+        """Return the other nodes that had listed `owner` by `time_us`, or None if all know it."""
+        if (holders := self._holders.get(owner)) is None:
+            return None
+        return sorted(set(holders.keys[holders.starts_us <= time_us].tolist()) - {owner})
