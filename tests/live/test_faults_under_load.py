@@ -106,7 +106,10 @@ def plant_defect(index, kind):
         inbox[0].item = replace(item, text=f"forged {item.text}")
     elif kind == "gap_within_ring":
         inbox[0].item = InboxGap(item.cursor, item.received_at, item.sender, 0, 0, 1, 1, ordinal=1)
-    elif kind in ("receipt_without_delivery", "not_converged"):
+    elif kind == "not_converged":
+        poll = index.reads[next(name for name in NODE_NAMES if name != view.name), "poll"][-1]
+        poll.views = [replace(each, display_name=None) for each in poll.views]
+    elif kind in ("receipt_without_delivery", "acknowledged_delivery_missing"):
         time_s, message = index.message_updates[item.text][0]
         index.message_updates[item.text].append((time_s, replace(message, state="delivered")))
         index.inboxes.clear()
@@ -122,7 +125,7 @@ def test_promises_hold_under_signals_and_each_check_can_fail(tmp_path):
         *("older_version_shown", "unwritten_value", "version_with_two_values"),
         *("confirmed_write_lost", "sent_message_lost", "inbox_entry_lost", "message_duplicated"),
         *("message_not_sent", "gap_within_ring", "receipt_without_delivery", "not_converged"),
-        *("final_state_missing", "version_number_decreased"),
+        *("final_state_missing", "version_number_decreased", "acknowledged_delivery_missing"),
     ):
         findings, _ = check_record(plant_defect(copy.deepcopy(index), kind))
         assert kind in {finding.kind for finding in findings}
