@@ -2,7 +2,7 @@
 
 import pytest
 
-from cellmesh.protocol.core.records import STATUS
+from cellmesh.protocol.core.records import EMERGENCY, STATUS
 from cellmesh.protocol.values import PLACE_KINDS
 
 HOUR_S = 3600
@@ -22,11 +22,15 @@ def mark_open_bug(error_type):
     )
 
 
-def exchange_statuses(owner, reader):
+def exchange_cells(owner, reader):
     for _ in range(2):
         owner.timeline.advance(30)
         owner.receive_all(reader)
         reader.receive_all(owner)
+
+
+def exchange_statuses(owner, reader):
+    exchange_cells(owner, reader)
     return {node.get_cell(owner, STATUS).value for node in (owner, reader)}
 
 
@@ -161,3 +165,21 @@ def test_place_of_a_wiped_owner_does_not_replace_an_unseen_one(ana, ben):
     assert "second place" in values
     if "first place" not in values:
         raise PlaceLostError
+
+
+@mark_open_bug(EarlierWriteShownError)
+def test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock(ana, ben):
+    ana.wall_clock_error_s = HOUR_S
+    ana.wipe()
+    for text in ("earlier", None):
+        ana.state.write_emergency(text, ana.now_us)
+    ben.merge_records(ana.get_cell(ana, EMERGENCY))
+    ana.wall_clock_error_s = 0
+    ana.wipe().state.write_emergency("later", ana.now_us)
+    exchange_cells(ana.restart(), ben)
+    for node in (ana, ben):
+        view = node.view_owner(ana)
+        assert [call.text for call in view.calls if call.is_active] == ["later"]
+        assert {**view.last_known, **view.cells}[EMERGENCY].copy.value.endswith("later")
+    if ana.get_cell(ana, EMERGENCY).value.endswith("earlier"):
+        raise EarlierWriteShownError

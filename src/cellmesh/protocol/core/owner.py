@@ -209,6 +209,8 @@ class Owner:
 
         A stamp that may have been sent stays unless it lags by more than wall clocks differ.
         """
+        if self.is_ended and self._has_contact:
+            return  # Readers may hold the notice, and would take a higher stamp for the next boot.
         margin_ms = WALL_MARGIN_US // MILLISECOND_US * was_set
         for kind, own in list(self._own.items()):
             if kind in self._undated_kinds or self._is_undated(kind):
