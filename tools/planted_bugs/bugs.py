@@ -44,6 +44,7 @@ PLANTED_BUGS = (
         "core/node_state.py",
         "record.body is not None and record == self.unacknowledged.get(record.key)",
         "record.key in self.unacknowledged",
+        soak_options=("--season",),
     ),
     PlantedBug(
         "acknowledge a cell on the echo of an older version",
@@ -77,6 +78,7 @@ PLANTED_BUGS = (
         "core/clock.py",
         "self.stored_us + MILLISECOND_US",
         "MIN_CLOCK_US + MILLISECOND_US",
+        soak_options=("--season",),
     ),
     PlantedBug(
         "never adopt a later write from a lost disk",
