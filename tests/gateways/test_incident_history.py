@@ -244,8 +244,12 @@ def test_log_of_format_1_opens_whole(tmp_path):
         wait_until(lambda: list_open_alarms() == [("MAYDAY", True)])
         assert send_request(gateway, "/log/messages.csv")[1] == reports["messages.csv"]
         rows = parse_rows(send_request(gateway, "/log/events.csv")[1])
+    remaining_rows = iter(rows)  # If the clock precedes the fixture, new rows stand between.
     for old_row in parse_rows(reports["events.csv"]):
         if old_row["text"] == "leg broken":  # An active call takes any fix that is dated before it.
-            del old_row["latitude"], old_row["longitude"]
-        assert any(old_row.items() <= row.items() for row in rows), old_row
+            (row,) = (r for r in rows if (r["kind"], r["text"]) == ("emergency", "leg broken"))
+            if row["fix_time"]:
+                assert row["fix_time"] <= row["seen_time"]
+                old_row |= {name: row[name] for name in ("latitude", "longitude")}
+        assert any(old_row.items() <= row.items() for row in remaining_rows), old_row
     assert [row["kind"] for row in rows].count("emergency") == 3

@@ -82,6 +82,14 @@ def test_repeated_acknowledgement_dismisses_nothing(browser, stub_node, viewport
         expect(dismiss).to_be_visible()
 
 
+def test_ended_call_that_arrives_late_stands_below_the_active_one(browser, stub_node):
+    view = add_emergency(add_emergency(stub_node.views[1], 1, "ended"), 2, "active")
+    stub_node.set_view(replace(view, calls=view.calls[1:]))
+    with open_node_page(browser, stub_node.data_directory, "base") as page:
+        stub_node.set_view(view)
+        expect(page.locator("#alarm-list span")).to_have_text(["active", "ended"])
+
+
 def test_banner_follows_the_position_and_states_its_age(browser, stub_node):
     old_position = Cell(Position(39.41, -121.02), Version(1, 7, 1), 3000)
     view = add_emergency(replace(stub_node.views[1], position=old_position), 3, "help")

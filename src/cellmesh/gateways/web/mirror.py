@@ -33,6 +33,7 @@ from cellmesh.gateways.presentation import (
 from cellmesh.gateways.web.health import Health, HealthMonitor
 from cellmesh.gateways.web.incident.log import IncidentLog, OwnCall
 from cellmesh.gateways.web.incident.records import Conditions, Outage
+from cellmesh.gateways.web.incident.roster import RosterRecorder
 from cellmesh.gateways.web.incident.store import open_incident_store
 from cellmesh.gateways.web.message_entry import MessageEntry, create_entry
 from cellmesh.gateways.web.radio_record import Sighting
@@ -95,8 +96,8 @@ class NodeMirror(NodeFollower):
         self.node_id = f"{locator.mesh_id}-{locator.address}"  # Differs for any other gateway.
         self.first_attempt_event = threading.Event()
         self._sighting_log = sighting_log
-        self._roster_sightings = dict(sighting_log.sightings)  # As the incident log has them.
         self.incident_log = IncidentLog(open_incident_store(locator))
+        self._roster_recorder = RosterRecorder(self.incident_log, sighting_log.sightings.values())
         self.place_log = PlaceLog(
             locator.get_state_path("page-places", "json"), locator.is_mesh_present
         )
@@ -238,7 +239,7 @@ class NodeMirror(NodeFollower):
         self._sighting_log.record_views(views, speed, request_time_s, uptime_s)
         sightings = self._sighting_log.sightings
         convert_age = partial(convert_age_to_timestamp, speed=speed, request_time_s=request_time_s)
-        self._record_roster([sightings[view.address] for view in views])
+        self._roster_recorder.record_views(views, node.get_roster)
         for view in views:
             self.incident_log.record_view(view, sightings[view.address], convert_age)
             self._record_places(view, convert_age)
@@ -250,16 +251,6 @@ class NodeMirror(NodeFollower):
         )
         self.incident_log.store.flush()
         self.place_log.flush()
-
-    def _record_roster(self, sightings: list[Sighting]) -> None:
-        is_first_poll = not self._roster_sightings
-        for sighting in sightings:
-            previous = self._roster_sightings.get(sighting.address)
-            if previous and sighting.state == "catching_up":  # The node may have an old roster.
-                continue
-            self._roster_sightings[sighting.address] = sighting
-            if not is_first_poll:
-                self.incident_log.record_roster(sighting, previous)
 
     def _record_places(self, view: NodeView, convert_age: Callable[[float], float] | None) -> None:
         for change in self.place_log.record_view(view, convert_age):

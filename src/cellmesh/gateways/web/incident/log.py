@@ -23,7 +23,6 @@ from cellmesh.gateways.web.incident.records import (
     EventKind,
     Fix,
     RosterChange,
-    RosterFields,
     get_order,
 )
 from cellmesh.gateways.web.incident.store import IncidentStore
@@ -152,16 +151,11 @@ class IncidentLog:
                 order = get_order(change.version)
                 self._index.put_event(Event(key, kind, *fields, order, place=place))
 
-    def record_roster(self, sighting: Sighting, previous: Sighting | None) -> None:
-        """`previous` is from an earlier poll. It is None for a radio that has joined since."""
-        new = RosterFields(sighting.roster_name, sighting.channels)
-        old = RosterFields(previous.roster_name, previous.channels) if previous else None
-        if new != old:
-            event = Event(secrets.token_hex(8), "roster", sighting.name, time.time())
-            change = RosterChange(old, new)
-            with self._lock:
-                text = _describe_roster_change(change)
-                self._index.put_event(replace(event, text=text, roster_change=change))
+    def record_roster_change(self, name: str, change: RosterChange) -> None:
+        event = Event(secrets.token_hex(8), "roster", name, time.time())
+        with self._lock:
+            text = _describe_roster_change(change)
+            self._index.put_event(replace(event, text=text, roster_change=change))
 
     def record_view(
         self, view: NodeView, sighting: Sighting, convert_age: Callable[[float], float] | None

@@ -32,6 +32,7 @@ class RosterFields(Struct, frozen=True):
 class RosterChange(Struct, frozen=True):
     old: RosterFields | None  # None if the radio has joined the mesh.
     new: RosterFields
+    version: int = 0  # Of the node's `RosterEntry`.
 
 
 class Event(Struct, frozen=True):

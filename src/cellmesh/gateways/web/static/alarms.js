@@ -169,7 +169,9 @@ export class AlarmBanner {
         mayDismiss: !isUnacknowledged(alarm) && !isCurrent, // Otherwise its owner clears it.
       };
     });
-    models.reverse().sort((a, b) => b.isNew - a.isNew); // The newest is first.
+    // The newest is first, except that a call can arrive after it has ended.
+    const hasEnded = (alarm) => alarm.ended_at !== null;
+    models.reverse().sort((a, b) => b.isNew - a.isNew || hasEnded(a) - hasEnded(b));
     const newAlarms = models.filter(({ isNew }) => isNew);
     const hasArrival = newAlarms.some(({ key }) => !this.#newKeys.has(key));
     this.#newKeys = new Set(newAlarms.map(({ key }) => key));
