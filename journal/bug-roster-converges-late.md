@@ -19,3 +19,5 @@
   airtime in every mesh that has had a change.
 - **Tests:** `test_late_entry_precedes_a_backlog_of_messages_on_a_single_path` in `tests/field_faults/test_key_changes.py`. The slow
   `test_entry_that_a_chain_missed_is_repaired_during_a_backlog` is expected to fail.
+- **Open, the backlog itself:** In `cellmesh soak --seed 9100096 --fire-day --roster`, a ring of messages does not drain along a chain of 18 handhelds. About 1,000 deliveries
+  and a call for help are missing at the end, and two messages after over 20 connected minutes. `test_backlog_drains_along_a_chain_of_handhelds` is expected to fail.

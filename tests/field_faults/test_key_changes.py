@@ -13,19 +13,22 @@ from cellmesh.protocol.sync.announcements import ANSWER_RESERVE_TURNS
 from cellmesh.scenario.model import Link, Node, NodeKind, RadioConfig, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
+from cellmesh.soak.findings import TIMING_KINDS
+from cellmesh.soak.search import CaseKey, evaluate_case
 from tests.field_faults.test_roster import (
     change_roster,
     ignore_revocations,
     view_roster,
     wait_for_text,
 )
+from tests.support.open_bugs import finish_without_violation
 
 LINK_LOSS_DB = 125
 # A group that rejoins later reports running radios gone.
 REJOIN_TIMEOUT_S = GONE_TIMEOUT_US / 1e6 * 2 / 3
 
 
-def start_linked_mesh(names, pairs, **settings):
+def start_linked_mesh(names, pairs, output_directory=None, duration_s=6000, **settings):
     """Only `pairs` hear each other. A name that starts with "ridge" is a repeater's."""
     nodes = tuple(
         Node(name, NodeKind.REPEATER, 45, -120 + index / 1000, 15, 27, ())
@@ -38,8 +41,8 @@ def start_linked_mesh(names, pairs, **settings):
         Link(first, second, LINK_LOSS_DB if {names[first], names[second]} in linked else math.inf)
         for first, second in combinations(range(len(names)), 2)
     )
-    scenario = Scenario("links", Settings(duration_s=6000, **settings), nodes, links=links)
-    return Simulation(RunSetup(scenario))
+    scenario = Scenario("links", Settings(duration_s=duration_s, **settings), nodes, links=links)
+    return Simulation(RunSetup(scenario), output_directory)
 
 
 def has_revocation(mesh, readers, name):
@@ -135,10 +138,10 @@ class RosterLagError(AssertionError):
     pass
 
 
-def measure_entry_delay_s(seed):
+def measure_entry_delay_s(seed, output_directory):
     """An entry is signed in a cut-off end of a chain, which heals as both ends have a backlog."""
     names = ["ana", *(f"hop-{index}" for index in range(6)), "ben"]
-    mesh = start_linked_mesh(names, pairwise(names), seed=seed)
+    mesh = start_linked_mesh(names, pairwise(names), output_directory, 2200, seed=seed)
     mesh.advance(400)
     mesh.apply_action("partition", names[:2])
     change_roster(mesh, "channels", "ben", "#all #task-force")
@@ -148,14 +151,32 @@ def measure_entry_delay_s(seed):
     mesh.apply_action("heal")
     start_us = mesh.now_us
     mesh.wait_until(lambda: "#task-force" in mesh.get_owner("ben", "ben").member.channels, 1500)
-    assert mesh.get_owner("ben", "ben").member.channels == ("#all", "#task-force")
-    return (mesh.now_us - start_us) / 1e6
+    delay_s = (mesh.now_us - start_us) / 1e6
+    finish_without_violation(mesh)
+    return delay_s
 
 
 @pytest.mark.slow
 @pytest.mark.xfail(
     strict=True, raises=RosterLagError, reason="journal/bug-roster-converges-late.md"
 )
-def test_entry_that_a_chain_missed_is_repaired_during_a_backlog():
-    if (delay_s := max(map(measure_entry_delay_s, range(1, 11)))) > 120:
-        raise RosterLagError(f"{delay_s=}")
+def test_entry_that_a_chain_missed_is_repaired_during_a_backlog(tmp_path):
+    delays_s = [measure_entry_delay_s(seed, tmp_path / str(seed)) for seed in range(1, 11)]
+    if max(delays_s) > 120:
+        raise RosterLagError(f"{delays_s=}")
+
+
+class StalledBacklogError(AssertionError):
+    pass
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    strict=True, raises=StalledBacklogError, reason="journal/bug-roster-converges-late.md"
+)
+def test_backlog_drains_along_a_chain_of_handhelds():
+    key = CaseKey(9100096, is_fire_day=True, has_roster_changes=True)
+    kinds = {each.kind for each in evaluate_case(key).findings}
+    assert kinds <= TIMING_KINDS | {"message_stalled"}
+    if kinds & {"message_stalled", "no_convergence"}:
+        raise StalledBacklogError(f"{kinds=}")
