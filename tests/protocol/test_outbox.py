@@ -153,3 +153,14 @@ def test_recovered_message_evicts_no_later_one_of_a_lagging_clock(ana, ben, time
     assert sum(each.startswith(("later", "gap")) for each in entries) == len(messages)
     if expired:
         raise EarlyExpiryError(expired)
+
+
+def test_pending_message_of_a_backup_evicts_none_of_the_later_ring(ana):
+    first = ana.send_message("#all", "first")
+    snapshot = ana.take_snapshot()
+    ana.state.note_held_elsewhere(first)
+    ana.restart()
+    later = [ana.send_acknowledged_message("#all", "later") for _ in range(RING_SIZE)]
+    ana.restart(snapshot).merge_records(*reversed(later))
+    assert set(ana.state.store.rings[ana.address].values()) == set(later)
+    assert ana.take_events(MessageExpired) == [MessageExpired(first.id)]

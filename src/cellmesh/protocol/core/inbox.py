@@ -278,7 +278,11 @@ class Inbox:
             each
             for each in sorted(self._store.list_messages(sender), key=_get_rank)
             if each.recipient in self.recipient_names
-            and not (each.key in delivered_ids or self._is_in_gap(cursor, each))
+            and each.key not in delivered_ids
+            and not any(
+                gap.session_id == each.session_id and gap.includes_message(each)
+                for gap in cursor.gaps
+            )
         ]
         # No notice spans a delivery.
         runs = groupby(refused, lambda x: (x.session_id, delivered_ids.find_previous_number(x.key)))

@@ -310,14 +310,20 @@ class Outbox:
         self._store.add_message(message._replace(stamp=self._compute_next_stamp(now_us)))
 
     def _outrank_message(self, recovered: Message, now_us: int) -> None:
-        """Raise the messages that are later than `recovered`, or pending, so none is evicted."""
+        """Raise the messages that are later than `recovered`, or pending, so none is evicted.
+
+        A lower number of its chain is pending only in the backup, and would evict a later message.
+        """
         raised = [
             each
             for each in sorted(self._ring.values(), key=lambda each: each.rank)
             if each.session_id == self._context.session_id
-            or self.get_state(each.link) is WriteState.PENDING
+            or (
+                self.get_state(each.link) is WriteState.PENDING
+                and each.session_id != recovered.session_id
+                and (each.chain_id != recovered.chain_id or each.number >= recovered.number)
+            )
         ]
-        raised = [each for each in raised if each.session_id != recovered.session_id]
         if raised and raised[0].stamp <= recovered.stamp:
             stamp = max(self._compute_next_stamp(now_us), recovered.stamp + 1)
             for message in raised:
