@@ -2,17 +2,25 @@
 
 import contextlib
 import math
+import shutil
 import time
 
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
+from cellmesh.client import RosterClient
 from cellmesh.gateways.web.incident.contacts import ContactRecorder
 from cellmesh.gateways.web.incident.records import Conditions, Fix
 from cellmesh.gateways.web.incident.store import IncidentStore
 from cellmesh.gateways.web.radio_record import Sighting
-from tests.support.gateways import get_json, open_node_page, run_gateway, send_request
-from tests.support.live_mesh import wait_until
+from tests.support.gateways import (
+    get_json,
+    open_node_page,
+    read_page_radios,
+    run_gateway,
+    send_request,
+)
+from tests.support.live_mesh import TIMEOUT_S, LiveMesh, wait_until
 from tests.support.stub_node import remove_cells
 
 IN_CONTACT = Conditions(None, 1)
@@ -79,6 +87,35 @@ def test_gateway_records_an_overdue_radio_and_the_outage_of_its_node(browser, st
         expect(page.locator("#details-fields")).to_contain_text("StateUnknown")
 
 
+def test_earlier_roster_of_a_wiped_node_is_no_change(tmp_path):
+    with (
+        LiveMesh(tmp_path) as mesh,
+        RosterClient(mesh.data_directory, "ben", TIMEOUT_S) as ben,
+        run_gateway("web", mesh.data_directory, "ana") as gateway,
+    ):
+
+        def list_changes():
+            events = get_json(gateway, "/api/events")["events"]
+            return [each["text"] for each in events if each["kind"] == "roster"]
+
+        def wait_for_name(name):
+            wait_until(lambda: read_page_radios(gateway)["ana"]["roster_name"] == name)
+
+        wait_until(lambda: all(view.state == "alive" for view in ben.list_nodes()))
+        ben.set_radio("ana", roster_name="Command")
+        wait_until(list_changes)
+        mesh.run_drill("kill", "ana")
+        shutil.rmtree(mesh.data_directory / "nodes" / "1")
+        mesh.run_drill("partition", "ana")
+        mesh.run_drill("start", "ana")
+        wait_for_name(None)
+        mesh.run_drill("heal")
+        wait_for_name("Command")
+        ben.set_radio("ana", channels=["#all"])
+        wait_until(lambda: "channels #all" in list_changes())
+        assert list_changes() == ['name "Command"', "channels #all"]
+
+
 def test_revocation_and_roster_changes_are_logged(browser, stub_node):
     ana = stub_node.views[1]
     with run_gateway("web", stub_node.data_directory, "base") as gateway:
@@ -89,11 +126,13 @@ def test_revocation_and_roster_changes_are_logged(browser, stub_node):
         def get_replayed_radio(timestamp):
             return get_json(gateway, f"/api/replay?time={math.ceil(timestamp)}")["radios"][1]
 
+        stub_node.roster_version = 1
         stub_node.set_view(replace(ana, roster_name="Engine 7"))
         wait_for_event('roster,ana,"name ""Engine 7"""')
         timestamp = math.ceil(time.time())
         wait_until(lambda: time.time() > timestamp)
         ana = replace(ana, roster_name="Tender 2", channels=("#all",))
+        stub_node.roster_version = 2
         stub_node.set_view(ana)
         wait_for_event("channels #all")
         stub_node.set_view(replace(remove_cells(ana, "gone", 5), is_revoked=True))

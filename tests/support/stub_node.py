@@ -23,6 +23,8 @@ from cellmesh.client.model import (
     NodeView,
     Place,
     Position,
+    Roster,
+    RosterEntry,
     SentMessage,
     Telemetry,
     Version,
@@ -76,6 +78,7 @@ class StubNode:
         self.inbox_id = "first-disk"
         self.boot_ids = ()
         self.has_call_ids = True
+        self.roster_version = 0  # Of every entry.
         self.inbox = []
         self.sent_messages = []
         self.max_urgent_count = math.inf
@@ -199,6 +202,10 @@ class StubNode:
                 return self.views
             case requests.GetNode(name=name):
                 return find_record(view for view in self.views if view.name == name)
+            case requests.GetRoster():
+                rows = ((v.address, v.name, v.roster_name, v.kind, v.channels) for v in self.views)
+                entries = [RosterEntry(*row, "member", False, self.roster_version) for row in rows]
+                return Roster(entries, 0, ())
             case requests.ReadInbox(after_cursor=after_cursor, limit=limit):
                 return self.inbox[after_cursor:][:limit]
             case requests.Subscribe(after_cursor=cursor, after_received_at=float(received_at)):

@@ -259,6 +259,7 @@ class RosterEntry(Struct, frozen=True):
     channels: tuple[str, ...]
     state: Literal["member", "walk_in", "revoked"]
     is_pending: bool  # This node signed a change of it, and no other is known to hold that.
+    version: int = 0  # It differs for each change of the name or channels; 0 before the first.
 
 
 class Roster(Struct, frozen=True):

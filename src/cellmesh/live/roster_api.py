@@ -120,6 +120,7 @@ class RosterApi:
             member.channels,
             "revoked" if entry.is_revoked else "member" if entry.is_on_roster else "walk_in",
             entry.is_pending,
+            entry.version,
         )
 
     def _reload_names(self) -> None:

@@ -30,6 +30,7 @@ class RosterEntry(NamedTuple):
     is_on_roster: bool
     is_revoked: bool
     is_pending: bool  # A change was signed here, and no other node is known to hold it.
+    version: int = 0  # It differs for each change of the name or channels; 0 before the first.
 
 
 class RosterView(NamedTuple):

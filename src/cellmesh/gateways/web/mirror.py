@@ -10,7 +10,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from cellmesh.client import NodeClient
+from cellmesh.client import NodeClient, RosterClient
 from cellmesh.client.model import (
     MAX_SENT_MESSAGE_COUNT,
     CellWrite,
@@ -20,6 +20,7 @@ from cellmesh.client.model import (
     InboxMessage,
     NodeInfo,
     NodeView,
+    Roster,
     SentMessage,
 )
 from cellmesh.gateways.follower import NodeFollower, NodeLocator
@@ -239,7 +240,7 @@ class NodeMirror(NodeFollower):
         self._sighting_log.record_views(views, speed, request_time_s, uptime_s)
         sightings = self._sighting_log.sightings
         convert_age = partial(convert_age_to_timestamp, speed=speed, request_time_s=request_time_s)
-        self._roster_recorder.record_views(views, node.get_roster)
+        self._roster_recorder.record_views(views, self._read_roster)
         for view in views:
             self.incident_log.record_view(view, sightings[view.address], convert_age)
             self._record_places(view, convert_age)
@@ -251,6 +252,10 @@ class NodeMirror(NodeFollower):
         )
         self.incident_log.store.flush()
         self.place_log.flush()
+
+    def _read_roster(self) -> Roster:
+        with RosterClient(self.locator.data_directory, self.locator.node_name) as client:
+            return client.get_roster()
 
     def _record_places(self, view: NodeView, convert_age: Callable[[float], float] | None) -> None:
         for change in self.place_log.record_view(view, convert_age):

@@ -116,12 +116,15 @@ class Roster:
         """A revoked walk-in may never have been heard."""
         directory = self._directory
         unknown = Member(address, directory.get_name(address), NodeKind.HANDHELD, (), b"")
+        held = self._store.cells[ROSTER][address]
+        entry = compute_entry(held) if held else Entry((), (), None)
         return RosterEntry(
             directory.get_member(address) or unknown,
             directory.roster_names.get(address, ()),
             directory.is_on_roster(address),
             directory.is_revoked(address),
             self._is_pending(address),
+            entry.name_stamp + entry.channels_stamp,
         )
 
     def view_entries(self, first_contact_us: int, now_us: int) -> RosterView:
