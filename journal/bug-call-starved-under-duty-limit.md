@@ -34,3 +34,10 @@ Three radios around a repeater at 1%, five calls on each of six seeds, in second
 | **Short turns, and a repeat leaves 0.5 turns** | 3, 97 | 17, 147 |
 
 On the line of four, the worst of 12 seeds went from 33 to 29 s. Test: `test_call_leaves_airtime_for_the_next_urgent_message`.
+
+## Statuses are no mail again
+
+In a canyon at 1% with 40 statuses and no faults, 2 of 7 seeds reported running radios gone (3 and 14 reports), and 35.5% of the deliveries were made.
+With no cell as mail, none of those seeds did, and 37.7% were made. The sample is small, and we did not trace a report, but a wrong answer is worse than a late status.
+So only the emergency, its log and a walk-in's identity count as mail. A status on the line of four again takes as long as in the first table's "before":
+`test_status_crosses_three_limited_hops_within_ten_minutes` is an expected failure.

@@ -25,3 +25,20 @@ A call for help is [safe](calls.md) in all of these. The first four have expecte
 Where the two disks' wall clocks were both set, and one was wrong, the later wall time wins even if the stamps were right.
 In 2,000 random histories with dense disk losses and steps of an hour, the earlier write won in 23 before and in 20 after; 3 of those 20 are new.
 The owner shows it as current in 6, and as `last_known` in the others.
+Seed 1189 of the season search is such a case: a clear from a wall clock that was 4.5 hours ahead takes the cell from a later call, which stays active in `calls` and `last_known`
+(`test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock`). If the owner kept its call instead, an old backup would raise an ended call again.
+
+## An attempt that we did not keep
+
+We let the full row say which text cells are guesses (4 bits in the field of the call hash), and let such a row prove nothing about them.
+
+| Marked | Fixes | Breaks |
+|---|---|---|
+| Every value that the owner holds as `last_known` | The wiped reader, and the undated backup | After any wipe, a reader that restarts or had reported the owner gone withholds its name, status and places until a client writes them again. 14 of 60 tiny fire-day seeds failed to converge, against 2 without it; the six that we read were for such a cell |
+| Only an undated value that has displaced another | The undated backup | That value is usually the later one, and six tests of the write order then lost it at the reader |
+
+Neither fixes the two lost disks within 15 s: the reader has already vouched for that cell, and takes its higher version.
+The first is safe, but trades promise 5 after every wipe for promise 1 after a wipe of both the owner and the reader. It needs a reader that knows whether its own disk is old.
+
+For the places we found no fix short of a replicated log. A reader cannot tell an unseen place from one that was deleted before its cell was reused,
+and holding a new place back until the owner has caught up would delay every first place and still miss a holder that is away.

@@ -6,18 +6,18 @@ from itertools import combinations
 
 import pytest
 
-from cellmesh.node.writes import EmergencyWrite
+from cellmesh.node.writes import EmergencyWrite, StatusWrite
+from cellmesh.protocol.values import CellKind
 from cellmesh.scenario.model import Link, Node, NodeKind, RadioConfig, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from tests.support.inbox import read_texts
-from tests.support.open_bugs import measure_wait_s
+from tests.support.open_bugs import PromiseMissedError, expect_miss, measure_wait_s
 
 RADIO_COUNT = 4
 
 
-@pytest.mark.parametrize("seed", range(1, 6))
-def test_emergency_crosses_three_limited_hops_within_two_minutes(seed):
+def start_line(seed, duration_s=1500):
     nodes = tuple(
         Node(f"radio-{index}", NodeKind.HANDHELD, 45, -120 + index / 100, 1.5, 22, ("#all",))
         for index in range(RADIO_COUNT)
@@ -26,11 +26,34 @@ def test_emergency_crosses_three_limited_hops_within_two_minutes(seed):
         Link(first, second, 125 if second == first + 1 else math.inf)
         for first, second in combinations(range(RADIO_COUNT), 2)
     )
-    settings = Settings(seed=seed, duration_s=1500, radio=RadioConfig(max_duty_cycle=0.01))
+    settings = Settings(seed=seed, duration_s=duration_s, radio=RadioConfig(max_duty_cycle=0.01))
     mesh = Simulation(RunSetup(Scenario("line", settings, nodes, links=links)))
     mesh.advance(1200)
+    return mesh
+
+
+@pytest.mark.parametrize("seed", range(1, 6))
+def test_emergency_crosses_three_limited_hops_within_two_minutes(seed):
+    mesh = start_line(seed)
     mesh.write_cell(RADIO_COUNT - 1, EmergencyWrite("trapped"))
     mesh.wait_until(lambda: mesh.get_owner(0, RADIO_COUNT - 1).calls, 120)
+
+
+@expect_miss("journal/bug-call-starved-under-duty-limit.md")
+def test_status_crosses_three_limited_hops_within_ten_minutes():
+    """It may wait for hours, but a later call must not wait for it."""
+    mesh, owner = start_line(1, 2400), RADIO_COUNT - 1
+    mesh.write_cell(owner, StatusWrite("at the gate"))
+
+    def has_status():
+        view = mesh.get_owner(0, owner)
+        return CellKind.STATUS in view.cells.keys() | view.last_known.keys()
+
+    delay_s = measure_wait_s(mesh, has_status, 600)
+    mesh.write_cell(owner, EmergencyWrite("trapped"))
+    mesh.wait_until(lambda: mesh.get_owner(0, owner).calls, 120)
+    if delay_s is None:
+        raise PromiseMissedError
 
 
 def iterate_message_delays_s(seed):

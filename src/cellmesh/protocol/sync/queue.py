@@ -15,8 +15,8 @@ from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import (
     CALL_LOG,
+    EMERGENCY,
     MEMBER,
-    TEXT_KINDS,
     Cell,
     Key,
     Message,
@@ -27,7 +27,7 @@ from cellmesh.protocol.core.records import (
 from cellmesh.protocol.sync.bulletins import is_bulletin
 from cellmesh.protocol.sync.record_spread import RecordSpread
 
-MAIL_KINDS = (*TEXT_KINDS, MEMBER, CALL_LOG)  # Rare cells, which no later write soon replaces.
+MAIL_KINDS = (EMERGENCY, MEMBER, CALL_LOG)  # Statuses would take the airtime of renewals.
 PATH_SEND_COUNT = 14
 MIN_PATH_RETRY_COUNT = 2
 URGENT_EXPOSURE = 10.0  # About six rounds of turns. A weak reader gets one turn in four.
@@ -221,7 +221,7 @@ class GossipQueue:
         return any(item.is_urgent and not item.is_repeat for item in self._items.values())
 
     def has_waiting_mail(self) -> bool:
-        """Return whether a message or a text cell is unsent, requested or known to be lost."""
+        """Return whether a message or a mail cell is unsent, requested or known to be lost."""
         return any(_is_mail(item.record) and not item.is_repeat for item in self._items.values())
 
     def list_due_items(self, now_us: int) -> tuple[list[QueuedItem], list[QueuedItem]]:
