@@ -1,6 +1,6 @@
 """Check the links of all Markdown files, and the known issues against the expected failures.
 
-In docs/known-issues.md, the title of each link to a test file lists the tests that must fail.
+In the README's known issues, the title of each link to a test file lists the tests that must fail.
 """
 
 import re
@@ -12,7 +12,7 @@ import pytest
 from markdown_it import MarkdownIt
 
 ROOT = Path(__file__).resolve().parents[1]
-KNOWN_ISSUES_PATH = ROOT / "docs" / "known-issues.md"
+KNOWN_ISSUES_PATH = ROOT / "README.md"
 PARSER = MarkdownIt("js-default")  # CommonMark with tables.
 
 
