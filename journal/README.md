@@ -36,7 +36,7 @@ Later versions are measured against these commits.
 ## Bugs
 
 Each `bug-*.md` describes one bug: how it showed, its cause, the fix and its test. The
-[known issues](../docs/known-issues.md) list the open ones. Their names say what went wrong, so search them by
+[known issues](../README.md#known-issues) list the open ones. Their names say what went wrong, so search them by
 subject, as with `ls journal/bug-*{gone,shutdown}*`.
 
 | Subject | Words in the names | Start with |

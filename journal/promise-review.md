@@ -1,7 +1,7 @@
 # Where the documents promised less than the brief
 
 A review of `5bce3e4` found 24 such statements. Each is now fixed, impossible, or open, except that 12 is the brief's own rule. A named test is an expected
-failure, with a row in the [known issues](../docs/known-issues.md).
+failure, with a row in the [known issues](../README.md#known-issues).
 
 | | What the documents allowed | End |
 |---|---|---|

@@ -1,4 +1,4 @@
-"""The timing promises on the reference scenarios. docs/known-issues.md lists the open bugs."""
+"""The timing promises on the reference scenarios. The README lists the open bugs."""
 
 import json
 import subprocess

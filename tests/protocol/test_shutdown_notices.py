@@ -4,6 +4,7 @@ import pytest
 
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.core.records import END, IDENTITY, MEMBER, POSITION, STATUS
+from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.interface import OwnerState
 
 
@@ -119,3 +120,14 @@ def test_notice_dates_a_last_position_of_its_boot(ana, ben, timeline, has_restar
     ben.merge_records(ana.get_cell(ana, END), age_s=1)
     age_us = ben.view_owner(ana).last_known[POSITION].value_age_us
     assert age_us is None if has_restarted else 201 * SECOND_US <= age_us <= 232 * SECOND_US
+
+
+def test_clock_jump_during_a_stop_raises_no_cell_above_the_notice(ana, ben):
+    ana.write_position(45)
+    ben.receive_all(ana)
+    ana.state.end_session(ana.now_us)
+    ben.receive_all(ana)
+    ana.state.note_clock(ana.mesh_us + 600 * SECOND_US, ana.now_us)
+    ben.synchronize_clocks(ana)
+    assert ben.receive_frame(ana, row_forms=[(ana, Form.FULL)])
+    assert ben.view_owner(ana).has_shut_down
