@@ -140,10 +140,11 @@ PLANTED_BUGS = (
         ),
     ),
     PlantedBug(
-        "do not store the inbox cursor",
+        "do not store what the inbox has",
         "core/inbox.py",
         'self._context.require_record(f"{CURSOR_KEY_PREFIX}',
         '(f"{CURSOR_KEY_PREFIX}',
+        ("core/delivered.py", "self._context.require_record(", "("),
     ),
     PlantedBug(
         "do not link a boot's first message to the previous boot's last",
