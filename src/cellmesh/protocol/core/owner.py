@@ -40,9 +40,11 @@ from cellmesh.protocol.core.records import (
     create_copy,
     freeze_value,
     is_newer_cell,
+    is_urgent,
 )
 from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row, build_row
 from cellmesh.protocol.core.store import RecordStore
+from cellmesh.protocol.core.text_hashes import compute_row_hash
 from cellmesh.protocol.core.write_times import (
     WRITE_TIME_TOLERANCE_MS,
     create_time_receipt,
@@ -181,11 +183,12 @@ class Owner:
                 self._restamp_cell(kind, cell.stamp + 1)
         else:
             self._undated_kinds.discard(kind)
-            adopted = OwnCell(cell.stamp, cell.value, cell.stamp, False, None, is_adopted=True)
+            is_pending = is_urgent(cell) and MEMBER in self._own  # See `identity_holders.py`.
+            adopted = OwnCell(cell.stamp, cell.value, cell.stamp, is_pending, None, is_adopted=True)
             if kind in CLIENT_TEXT_KINDS:
                 adopted.write_time_ms = get_write_time_ms(self._store, cell)
             self._set_cell(kind, adopted, DISTANT_PAST_US, True)
-            if kind in CLIENT_KINDS:
+            if kind in CLIENT_KINDS and not is_pending:
                 self._context.emit_event(CellAcknowledged(create_copy(self._context.network, cell)))
 
     def acknowledge_cell(self, cell: Cell) -> None:
@@ -206,6 +209,8 @@ class Owner:
 
         A stamp that may have been sent stays unless it lags by more than wall clocks differ.
         """
+        if self.is_ended and self._has_contact:
+            return  # Readers may hold the notice, and would take a higher stamp for the next boot.
         margin_ms = WALL_MARGIN_US // MILLISECOND_US * was_set
         for kind, own in list(self._own.items()):
             if kind in self._undated_kinds or self._is_undated(kind):
@@ -245,7 +250,7 @@ class Owner:
             min(mesh_us, now_us + offset_us) // TICK_US,
             (self.get_cell(POSITION), self.get_cell(TELEMETRY)),
             (written_us[POSITION][address] + offset_us, written_us[TELEMETRY][address] + offset_us),
-            self._compute_text_hash() if form is Form.FULL else 0,
+            compute_row_hash(self._store.list_text_cells(address)) if form is Form.FULL else 0,
         )
 
     def _build_end_value(self, now_us: int) -> tuple[Any, ...]:
@@ -259,10 +264,8 @@ class Owner:
             if cell and is_needed:
                 written_us = self._store.written_us[kind][self._address] + self._clock.offset_us
                 is_dated &= written_us // TICK_US >= cell.stamp // TICK_MS
-        return *fields, *(True,) * is_dated, self._compute_text_hash()
-
-    def _compute_text_hash(self) -> int:
-        return compute_text_hash(*self._store.list_text_cells(self._address))
+        text_hash = compute_text_hash(*self._store.list_text_cells(self._address))
+        return *fields, *(True,) * is_dated, text_hash
 
     def _is_undated(self, kind: int) -> bool:
         """Return whether the write is of an earlier boot, and has no time on the present clock."""
