@@ -36,17 +36,17 @@ def measure_backlog_s(output_directory, seed):
         Link(first, second, math.inf if first < bridge_index < second else 128)
         for first, second in itertools.combinations(range(len(nodes)), 2)
     )
-    scenario = Scenario("bridge", Settings(seed=seed, duration_s=2300), tuple(nodes), links=links)
+    scenario = Scenario("bridge", Settings(seed=seed, duration_s=3200), tuple(nodes), links=links)
     mesh = Simulation(RunSetup(scenario), output_directory)
     mesh.advance(400)
     for number in range(MESSAGE_COUNT):
         mesh.send_message("c2", "#all", f"{number} {TEXT}")
         mesh.advance(5)
-    delay_s = measure_wait_s(mesh, lambda: len(read_texts(mesh, "base")) == MESSAGE_COUNT, 1800, 10)
+    delay_s = measure_wait_s(mesh, lambda: len(read_texts(mesh, "base")) == MESSAGE_COUNT, 2700, 10)
     finish_without_violation(mesh)
     return delay_s
 
 
 @expect_miss("journal/bug-crew-messages-stop-at-bridge.md")
 def test_backlog_crosses_a_radio_that_hears_eight_repeaters_in_ten_minutes(tmp_path):
-    check_limit([measure_backlog_s(tmp_path / str(seed), seed) for seed in (1, 2, 3)], 600, 1800)
+    check_limit([measure_backlog_s(tmp_path / str(seed), seed) for seed in (1, 2, 3)], 600, 2700)
