@@ -49,7 +49,7 @@ def test_surge_gets_its_messages_through(tmp_path):
 @expect_miss("journal/bug-false-gone.md")
 def test_churn_reports_no_running_radio_gone(tmp_path):
     summaries = [run_reference(tmp_path, "churn", 3000, seed) for seed in (1, 2, 3)]
-    check_limit([summary["false_gone_count"] for summary in summaries], 0, 5)
+    check_limit([summary["false_gone_count"] for summary in summaries], 0, 3)
 
 
 def test_implosion_reports_no_running_radio_gone(tmp_path):

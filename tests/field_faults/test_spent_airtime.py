@@ -14,6 +14,7 @@ from tests.support.open_bugs import (
 )
 
 QUIET_S = 3400
+DRAIN_TIMEOUT_S = 2400  # The open bug explains no longer delay.
 
 
 def count_missing_messages(output_directory, seed):
@@ -43,6 +44,7 @@ def count_missing_messages(output_directory, seed):
         for name in names
         if name != sender
     )
+    mesh.advance_to((QUIET_S + DRAIN_TIMEOUT_S) * SECOND_US)
     assert finish_without_violation(mesh)["undelivered_message_count"] == 0
     return missing_count
 

@@ -28,7 +28,7 @@ def check_limit(values, promised, tolerated):
 def finish_without_violation(mesh):
     """Return the summary."""
     result = mesh.finish()
-    assert result.violations == []
+    assert result.violations == [], result.violations[:3]
     return result.summary
 
 
