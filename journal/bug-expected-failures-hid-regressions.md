@@ -20,6 +20,7 @@ leaves room for the collisions that any change of the protocol redraws.
 | Idle radios, telemetry p95 | 60 s | 102 | 160 |
 | A long canyon's convergence | 120 s | 116 to 697 | 900 |
 | `district`: convergence; the stalest copy | 120 s; 60 s | 273 to 377; 666 | 750; 1,200 |
+| Medium meshes, the share that is too slow | 0 | 9 of 20 | 0.7, and no wrong answer |
 | `millbrook`, stuck pairs | 0 | 234,029 | 260,000 |
 | `implosion`, catch-up p99 | 120 s | 351 | 700 |
 | `churn`, false gone reports | 0 | 0, 1, 0 | 3 |

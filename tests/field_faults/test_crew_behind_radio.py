@@ -22,7 +22,7 @@ TEXT = (
 
 
 def measure_backlog_s(output_directory, seed):
-    """Return the time from the crew's last message until `base` has all, or None after 45 minutes."""
+    """Return the time from the crew's last message until `base` has all, or None after 2700 s."""
     nodes = [
         Node(f"r{index}", NodeKind.REPEATER, 45 + index * 1e-3, -120, 15, 27, ())
         for index in range(REPEATER_COUNT)

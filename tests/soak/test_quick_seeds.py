@@ -22,11 +22,11 @@ def test_seed_breaks_no_promise(seed):
 @pytest.mark.slow
 @expect_miss("journal/bug-slow-convergence-after-faults.md")
 def test_medium_meshes_converge():
-    """Over half of these cases are too slow, so they cannot all pass by chance."""
+    """Nearly half of these cases are too slow, so they cannot all pass by chance."""
     seeds = [each for each in range(1, 301) if draw_size_class(each).name == "medium"]
     findings = {seed: evaluate_case(CaseKey(seed)).findings for seed in seeds}
     wrong_answers = [
         (seed, each) for seed in seeds for each in findings[seed] if each.kind not in TIMING_KINDS
     ]
     assert wrong_answers == []
-    check_limit([sum(map(bool, findings.values())) / len(seeds)], 0, 0.8)
+    check_limit([sum(map(bool, findings.values())) / len(seeds)], 0, 0.7)
