@@ -35,9 +35,14 @@ Three radios around a repeater at 1%, five calls on each of six seeds, in second
 
 On the line of four, the worst of 12 seeds went from 33 to 29 s. Test: `test_call_leaves_airtime_for_the_next_urgent_message`.
 
-## Statuses are no mail again
+## Statuses as mail caused false gone reports
 
-In a canyon at 1% with 40 statuses and no faults, 2 of 7 seeds reported running radios gone (3 and 14 reports), and 35.5% of the deliveries were made.
-With no cell as mail, none of those seeds did, and 37.7% were made. The sample is small, and we did not trace a report, but a wrong answer is worse than a late status.
-So only the emergency, its log and a walk-in's identity count as mail. A status on the line of four again takes as long as in the first table's "before":
-`test_status_crosses_three_limited_hops_within_ten_minutes` is an expected failure.
+A canyon at 1% with 40 statuses and no faults reported running radios gone. We did not trace a report, and the samples are small:
+
+| A status or name counts as mail | Seeds with a false report | Delivered | A status on the line of four |
+|---|---|---|---|
+| At every relay | 2 of 9 (3 and 14 reports) | 35.4% | Arrives |
+| Nowhere (measured with no cell as mail) | 0 of 9 | 37.2% | Starves again |
+| **Only at a radio that hears no repeater** | 0 of 8 | 37.2% | Arrives |
+
+No test has that canyon, which takes a minute for each seed. The line has `test_most_statuses_cross_three_limited_hops_within_ten_minutes`.

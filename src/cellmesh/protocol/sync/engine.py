@@ -417,7 +417,11 @@ class Gossip:
         if kind is SlotKind.TURN:
             if relay.queue.has_unsent_call():
                 return Priority.CALL
-            has_mail = relay.queue.has_waiting_mail() or relay.queue.has_waiting_call()
+            # Among radios alone, reports would starve a status. Else it would starve renewals.
+            includes_texts = not (self._context.is_repeater or self._backbone.hears_repeater)
+            has_mail = (
+                relay.queue.has_waiting_mail(includes_texts) or relay.queue.has_waiting_call()
+            )
             return Priority.MAIL if has_mail else Priority.ROUTINE
         if kind is SlotKind.WINDOW and (
             self._window.has_due_records(True, now_us) or relay.queue.list_window_items(now_us)

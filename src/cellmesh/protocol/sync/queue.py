@@ -17,6 +17,7 @@ from cellmesh.protocol.core.records import (
     CALL_LOG,
     EMERGENCY,
     MEMBER,
+    TEXT_KINDS,
     Cell,
     Key,
     Message,
@@ -27,7 +28,7 @@ from cellmesh.protocol.core.records import (
 from cellmesh.protocol.sync.bulletins import is_bulletin
 from cellmesh.protocol.sync.record_spread import RecordSpread
 
-MAIL_KINDS = (EMERGENCY, MEMBER, CALL_LOG)  # Statuses would take the airtime of renewals.
+MAIL_KINDS = (EMERGENCY, MEMBER, CALL_LOG)
 PATH_SEND_COUNT = 14
 MIN_PATH_RETRY_COUNT = 2
 URGENT_EXPOSURE = 10.0  # About six rounds of turns. A weak reader gets one turn in four.
@@ -220,9 +221,10 @@ class GossipQueue:
         """Return whether a call for help is unsent, requested or known to be lost."""
         return any(item.is_urgent and not item.is_repeat for item in self._items.values())
 
-    def has_waiting_mail(self) -> bool:
+    def has_waiting_mail(self, includes_texts: bool) -> bool:
         """Return whether a message or a mail cell is unsent, requested or known to be lost."""
-        return any(_is_mail(item.record) and not item.is_repeat for item in self._items.values())
+        kinds = MAIL_KINDS + TEXT_KINDS * includes_texts
+        return any(_is_mail(x.record, kinds) and not x.is_repeat for x in self._items.values())
 
     def list_due_items(self, now_us: int) -> tuple[list[QueuedItem], list[QueuedItem]]:
         """Return the fresh items, least exposed first, and the others in FIFO order."""
@@ -287,8 +289,8 @@ class GossipQueue:
         return not self.has_parallel_paths() and self._is_lacked_by_peer(item)
 
 
-def _is_mail(record: Record) -> bool:
-    return isinstance(record, Message) or (isinstance(record, Cell) and record.kind in MAIL_KINDS)
+def _is_mail(record: Record, kinds: tuple[int, ...]) -> bool:
+    return isinstance(record, Message) or (isinstance(record, Cell) and record.kind in kinds)
 
 
 def sort_messages(items: list[QueuedItem]) -> list[QueuedItem]:
