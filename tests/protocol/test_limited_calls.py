@@ -6,7 +6,8 @@ from itertools import combinations
 
 import pytest
 
-from cellmesh.node.writes import EmergencyWrite
+from cellmesh.node.writes import EmergencyWrite, StatusWrite
+from cellmesh.protocol.values import CellKind
 from cellmesh.scenario.model import Link, Node, NodeKind, RadioConfig, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
@@ -16,8 +17,7 @@ from tests.support.open_bugs import measure_wait_s
 RADIO_COUNT = 4
 
 
-@pytest.mark.parametrize("seed", range(1, 6))
-def test_emergency_crosses_three_limited_hops_within_two_minutes(seed):
+def start_line(seed, duration_s=1500):
     nodes = tuple(
         Node(f"radio-{index}", NodeKind.HANDHELD, 45, -120 + index / 100, 1.5, 22, ("#all",))
         for index in range(RADIO_COUNT)
@@ -26,11 +26,33 @@ def test_emergency_crosses_three_limited_hops_within_two_minutes(seed):
         Link(first, second, 125 if second == first + 1 else math.inf)
         for first, second in combinations(range(RADIO_COUNT), 2)
     )
-    settings = Settings(seed=seed, duration_s=1500, radio=RadioConfig(max_duty_cycle=0.01))
+    settings = Settings(seed=seed, duration_s=duration_s, radio=RadioConfig(max_duty_cycle=0.01))
     mesh = Simulation(RunSetup(Scenario("line", settings, nodes, links=links)))
     mesh.advance(1200)
+    return mesh
+
+
+@pytest.mark.parametrize("seed", range(1, 6))
+def test_emergency_crosses_three_limited_hops_within_two_minutes(seed):
+    mesh = start_line(seed)
     mesh.write_cell(RADIO_COUNT - 1, EmergencyWrite("trapped"))
     mesh.wait_until(lambda: mesh.get_owner(0, RADIO_COUNT - 1).calls, 120)
+
+
+def measure_status_delay_s(seed):
+    mesh, owner = start_line(seed, 1900), RADIO_COUNT - 1
+    mesh.write_cell(owner, StatusWrite("at the gate"))
+
+    def has_status():
+        view = mesh.get_owner(0, owner)
+        return CellKind.STATUS in view.cells.keys() | view.last_known.keys()
+
+    return measure_wait_s(mesh, has_status, 600)
+
+
+def test_most_statuses_cross_three_limited_hops_within_ten_minutes():
+    delays_s = [measure_status_delay_s(seed) for seed in range(1, 8)]
+    assert delays_s.count(None) <= 2, delays_s
 
 
 def iterate_message_delays_s(seed):
