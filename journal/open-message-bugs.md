@@ -1,6 +1,6 @@
-# Two open bugs of messages
+# Open bugs of messages
 
-Neither loses a message in silence. Each has an expected failure.
+Each has an expected failure.
 
 **A gap notice although nothing was missed** (a model tester). A reader fails to overhear a direct message between two others, and 128 more follow before the
 next channel message. The header has then left every ring, so the reader cannot learn that it was not the recipient. Requesting each missed header at once would
@@ -11,3 +11,44 @@ and was not tried. Test: `test_evicted_message_to_another_reader_gives_no_gap_no
 That ranks above the acknowledged ones, and evicts one each. A reader that lacks one gets a gap notice. The disk equals an old backup that is restored after a wipe,
 whose messages must not be raised: they would evict a whole ring of later ones. A ring for each chain would decide both, but changes every proof of an eviction, and was
 not tried. Test: `test_recovered_message_evicts_no_later_one_of_a_lagging_clock`.
+
+## After a sender's restore
+
+The tests are in `tests/protocol/test_open_message_bugs.py`. Neither fix was tried: each changes what nodes send.
+
+**A gap notice for a message that the sender holds** (the fault search, seed 1014 with `--fire-day --season`). A reader waits without a limit for a heard sender, unless
+the sender's `LOSS` covers the message. `LOSS` has no lower bound, so after a restore it also covers the backup's messages. The reader then gives up after one timeout
+without progress: in that seed after 155 s of a repair that had run for 1,070 s, although its neighbour held the message. It arrived 318 s later, marked late.
+To try: give `LOSS` the stamp of the backup's last message as a lower bound. Test: `test_reader_waits_for_a_message_that_its_heard_sender_holds`.
+The seed's stalled and withheld messages are the chain's backlog, below: the only bridge spent its turns on two senders' rings.
+
+**A retained message is displaced after a restore that the node cannot notice** (a model tester). The restored disk keeps its chain, so its next message to the same
+recipient can have a higher rank and number, and supersedes the lost disk's. The reader gets a reset notice, but not the message, which a relay still held.
+To try: let a message supersede one of another session only if the holder knows of no fork or loss after that one. What a node holds must then still be independent of the order
+of arrival, which is the hard part. Test: `test_retained_message_outlasts_the_ring_of_an_unnoticed_restore`.
+
+## Stalls
+
+The fault search found the seeds, with `--fire-day --roster`. We traced each in its history, and each is the product's fault, not the checker's. Our guess that all were one
+split of the network key was wrong. No fix was tried. The tests are slow, and in `tests/field_faults/test_open_message_stalls.py` unless noted.
+
+**A split of the key gives a gap notice** (seed 8500724). The last repeater of one side learnt a revocation at 936 s, after the key change. The next one got it at 1,986 s: announcements
+repeat the six fragments in order without feedback, and the budget allows one a minute once its burst is spent. Meanwhile a reader gave up on a message that only the other side held, and later got it marked late.
+To try: a key request that names the missing fragments, or an erasure code. Test: `test_late_revocation_crosses_a_lossy_link_before_radios_are_reported_gone`, which shows the split without the messages.
+
+**New messages starve repair at the only repeater** (seed 9106364). All readers had the key. From 900 to 1,500 s the repeater sent 44 frames, with 1,761 bytes of pushed messages, many of them repeats,
+278 bytes of repair and 29 of summaries. A crew that had missed messages in a partition kept requesting. One of these was from a wiped disk, and a later one overtook it, so four readers have a
+`loss_without_gap_notice`; the repeater still holds it. To try: a share for repair that grows with the age of the oldest answer, instead of `REPAIR_FIRST_SHARE`, and more turns
+for a repeater among relaying radios. Test: `test_only_repeater_repairs_old_messages_beside_new_ones`.
+
+**Collisions cut a canyon** (seed 9102990). From 600 to 1,452 s, one repeater received 10 of its neighbour's 125 frames, at a margin of 6 dB. Of the lost ones 37 met its own frames, and 76 those of other senders.
+A revocation needed 687 s for that hop, so the key split too, and running radios were reported gone. We did not find why the choice of turns does not separate them.
+To try: keep the turn of a repeater that is the only bridge free of relaying radios' frames. Test: `test_messages_and_a_revocation_cross_a_repeater_link_with_collisions`.
+
+**A chain's backlog** (seed 9100096). Four senders send 552 messages, and ten handhelds in a row relay them. In the middle of the chain each sends 9 to 13 bytes a second, about a third of them repair.
+Of one sender's 129 messages, the second relay has 116 at the end, the third 32 and the sixth 4. Every other message waits in the same queues.
+To try: answer the oldest request of each sender in turn, and push no faster than the next relay receives. Test: `test_backlog_drains_along_a_chain_of_handhelds` in `test_key_changes.py`.
+
+**Lost reports on the slow modem.** `test_slow_modem_leaves_no_copy_stuck` failed at seed 13 on an intermediate commit, and passes again. That was no regression, and its pass is chance: of the seeds 25 to 40,
+0.5.0 has stuck copies in 30, 31 and 34, and this code the same ones in 31 and 34, and one false gone report in 30. A radio reports about every 260 s there, and nothing repeats a lost report sooner. In seed 34 no repeater
+received an owner's first three. To try: repeat a report that no relay has echoed, within the radio's share of airtime. Test: `test_slow_modem_repeats_a_lost_report_within_fifteen_minutes`.

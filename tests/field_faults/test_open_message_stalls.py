@@ -1,0 +1,75 @@
+"""Expected failures in which records stall. journal/open-message-bugs.md has the causes."""
+
+from collections import Counter
+from itertools import pairwise
+
+import pytest
+
+from cellmesh.scenario.loading import load_scenario
+from cellmesh.simulation.setup import RunSetup
+from cellmesh.simulation.stepping import Simulation
+from cellmesh.soak.findings import TIMING_KINDS
+from cellmesh.soak.search import CaseKey, evaluate_case
+from tests.field_faults.test_cases import CASES_DIRECTORY
+from tests.field_faults.test_key_changes import (
+    REJOIN_TIMEOUT_S,
+    has_revocation,
+    start_linked_mesh,
+)
+from tests.field_faults.test_roster import change_roster
+from tests.support.open_bugs import check_limit, expect_miss, measure_wait_s
+
+pytestmark = [pytest.mark.slow, expect_miss("journal/open-message-bugs.md")]
+
+MAX_REJOIN_DELAY_S = 3600
+
+
+def measure_rejoin_delay_s(seed):
+    """Two repeaters meet after the key change, on a link that loses 70% of the frames."""
+    names, revoked = ["ana", "ridge-near", "ridge-far", "ben"], ["lost-1", "lost-2"]
+    mesh = start_linked_mesh(names + revoked, pairwise(names), seed=seed)
+    mesh.advance(100)
+    mesh.apply_action("crash", revoked)
+    mesh.apply_action("partition", names[2:])
+    for name in revoked:
+        change_roster(mesh, "revoke", name)
+    mesh.advance(400)
+    mesh.apply_action("heal")
+    mesh.apply_action("loss", value=0.7)
+    delay_s = measure_wait_s(
+        mesh, lambda: has_revocation(mesh, ["ridge-far"], revoked[-1]), MAX_REJOIN_DELAY_S, 5
+    )
+    assert not any(mesh.get_owner("ridge-far", name).is_revoked for name in names)
+    return delay_s
+
+
+def test_late_revocation_crosses_a_lossy_link_before_radios_are_reported_gone():
+    delays_s = [measure_rejoin_delay_s(seed) for seed in range(1, 25)]
+    check_limit(delays_s, REJOIN_TIMEOUT_S, MAX_REJOIN_DELAY_S)
+
+
+def check_soak_seed(seed, max_counts):
+    """Only the kinds of wrong answers in `max_counts` may occur, and at most so often."""
+    outcome = evaluate_case(CaseKey(seed, is_fire_day=True, has_roster_changes=True))
+    counts = Counter(each.kind for each in outcome.findings if each.kind not in TIMING_KINDS)
+    assert counts <= Counter(max_counts)
+    check_limit([counts.total()], 0, sum(max_counts.values()))
+
+
+def test_only_repeater_repairs_old_messages_beside_new_ones():
+    check_soak_seed(9106364, {"message_stalled": 60, "loss_without_gap_notice": 6})
+
+
+def test_messages_and_a_revocation_cross_a_repeater_link_with_collisions():
+    check_soak_seed(9102990, {"message_stalled": 210, "false_gone": 60, "gone_while_connected": 60})
+
+
+def test_slow_modem_repeats_a_lost_report_within_fifteen_minutes(tmp_path):
+    """The bug explains the readers of one owner in a run."""
+    scenario = load_scenario(CASES_DIRECTORY / "slow_modem")
+    counts = []
+    for seed in range(25, 41):
+        result = Simulation(RunSetup(scenario.replace_seed(seed)), tmp_path / str(seed)).finish()
+        assert all(each.kind == "false_gone" for each in result.violations)
+        counts += (len(result.stuck_copies), len(result.violations))
+    check_limit(counts, 0, len(scenario.nodes) - 1)
