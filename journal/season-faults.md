@@ -22,3 +22,8 @@ search in the default tests.
 
 The first edit for "ignore shutdown notices" dropped the record on arrival. Repair then resent it without end, and the search found a stalled message
 instead of the missing report. The edit now keeps the record and ignores it.
+
+## Planted bugs
+
+The search finds all 31, in `tiny` seeds: 13 in the first seed, 17 within 63, and an acknowledgement on a header's echo only at seed 175, with `--fire-day`.
+The mesh clock that is forgotten at a restart, which it had never found, takes 29 seeds with `--season`. An end that stays in force is now a wrong answer.

@@ -27,8 +27,11 @@ def use_every_feature(context, rng):
     context.write_cell(SENDER, StatusWrite("at the gate"))
     context.write_cell(CALLER, EmergencyWrite("trapped"))
     yield 200
-    context.apply_action(Action.SHUTDOWN, 3)
-    yield 130
+    context.apply_action(Action.LOSS, value=0)  # A notice is due once a node has all its frames.
+    for node in (3, 4):
+        context.apply_action(Action.SHUTDOWN, node)
+        yield 40
+    yield 90
     context.apply_action(Action.CRASH, READER)
     context.send_message(SENDER, "node-1", "retained")
     yield from send_burst(context, rng, SENDER, "node-2", RING_SIZE)
@@ -81,7 +84,7 @@ def end_calls(monkeypatch):
 def find_kinds(monkeypatch, output_directory, script):
     monkeypatch.setitem(ALL_SCRIPTS, "script", script)
     scenario = replace(
-        create_close_scenario(4, 0, END_S - 300),
+        create_close_scenario(5, 0, END_S - 300),
         messages=(Message(100, CALLER, "#all", "help", (MessageFlag.URGENT,)),),
     )
     case = SoakCase(1, "cells", "tiny", scenario, (Fault(1, "script", 200),), False, ())

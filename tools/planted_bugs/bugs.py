@@ -44,7 +44,7 @@ PLANTED_BUGS = (
         "core/node_state.py",
         "record.body is not None and record == self.unacknowledged.get(record.key)",
         "record.key in self.unacknowledged",
-        soak_options=("--season",),
+        soak_options=("--fire-day",),
     ),
     PlantedBug(
         "acknowledge a cell on the echo of an older version",
