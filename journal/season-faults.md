@@ -25,5 +25,5 @@ instead of the missing report. The edit now keeps the record and ignores it.
 
 ## Planted bugs
 
-The search finds all 31, in `tiny` seeds: 13 in the first seed, 17 within 63, and an acknowledgement on a header's echo only at seed 175, with `--fire-day`.
+The search finds all 31, in `tiny` seeds: 12 in the first seed, 18 more within 63, and an acknowledgement on a header's echo only at seed 175, with `--fire-day`.
 The mesh clock that is forgotten at a restart, which it had never found, takes 29 seeds with `--season`. An end that stays in force is now a wrong answer.
