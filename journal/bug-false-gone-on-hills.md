@@ -22,9 +22,20 @@ Whole runs. The scenario's own seed is 13 for the hills and 3 for `millbrook`.
 **Wrong guess.** That any set under the limit would do. In a unit test the first variant chose the oldest one, which is the shortest, and sent it again
 every minute. Whole runs did not tell the two apart. The message delays differ by less than those of two seeds do.
 
-**Cost.** None that these runs show on flat ground. `implosion` seed 1 went from 16 false reports to 0, in one run.
+**The fix first slowed meshes in which radios boot.** An owner without evidence had the highest risk, so each radio that was switched on got a heartbeat from
+every repeater. `millbrook` could not show that. Such an owner now starts with no risk. Seed 1, one run each:
+
+| Variant | `morning`: position p95, map fill p95 (s) | `churn`: the same, and false gone |
+|---|---|---|
+| 0.5.0 | 518, 1,313 | 1,061, 1,765, 1 |
+| The first fix | 757, 2,007 | 1,453, 2,085, 0 |
+| **No risk without evidence** | 603, 1,277 | 1,358, 2,039, 0 |
+| That, and a quarter of the gain | 576, 1,322 | 1,168, 1,809, 1 |
+
+**Cost.** Positions are 16% staler on `morning` and 28% on `churn`, and as before on `millbrook`. The last row costs less, and had no false report on the hills either.
+It was not taken, because it leaves a reader behind a ridge fewer sets before its timeout, and one run cannot show that they suffice.
 
 **Still open.** The map and the messages are [slow on hills](../README.md#known-issues), because turns are paired and zones estimated by distance.
 
-**Tests.** `test_relay_renews_the_readers_that_hear_no_other_relay`, and tests/field_faults/test_hills.py, which had 19 false reports.
+**Tests.** `test_radio_that_is_switched_on_calls_for_no_heartbeat`, `test_relay_renews_the_readers_that_hear_no_other_relay`, and tests/field_faults/test_hills.py, which had 19 false reports.
 `test_sets_renew_a_weak_reader_while_another_partition_ages` required that overheard rows end the need for a heartbeat, which is this bug. Its rows are now the relay's own.

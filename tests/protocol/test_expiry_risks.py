@@ -7,6 +7,7 @@ from cellmesh.protocol.access.coverage import Coverage
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.core.records import POSITION, Cell
 from cellmesh.protocol.core.rows import TICK_MS, Form, Row
+from cellmesh.protocol.sync.expiry_risks import HEARTBEAT_GAIN
 from cellmesh.protocol.sync.row_selection import RowSelector
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 
@@ -69,3 +70,11 @@ def test_relay_renews_the_readers_that_hear_no_other_relay(ridge, ben, timeline)
         if turn_index >= 20:
             ages_us.append(now_us - min(ben.state.presence.heard_us[each] for each in owners))
     assert max(ages_us) <= 480 * SECOND_US and set_count <= 20
+
+
+def test_radio_that_is_switched_on_calls_for_no_heartbeat(ridge, timeline):
+    ridge.state.note_alive([11], 1700 * SECOND_US, 1700 * SECOND_US)
+    timeline.advance(1800)
+    liveness = ridge.create_liveness(ridge.now_us)
+    ridge.state.note_alive([10], ridge.now_us, ridge.now_us)
+    assert liveness.compute_gains(ridge.now_us)[10] < HEARTBEAT_GAIN

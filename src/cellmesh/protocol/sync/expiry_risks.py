@@ -71,6 +71,7 @@ class ExpiryRisks:
     def note_unheard_owners(self, addresses: NDArray[np.intp]) -> None:
         """Otherwise each radio that is switched on would call for a round of sets."""
         self._risks[PARALLEL_PATHS, addresses] = UNHEARD_RISK
+        self._sent_steps[addresses] = self._step  # No reader has a timeout to renew.
 
     def compute_gains(
         self, audience: int, steps: NDArray[np.int64], frame_step: int
