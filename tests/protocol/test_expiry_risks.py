@@ -76,5 +76,7 @@ def test_radio_that_is_switched_on_calls_for_no_heartbeat(ridge, timeline):
     ridge.state.note_alive([11], 1700 * SECOND_US, 1700 * SECOND_US)
     timeline.advance(1800)
     liveness = ridge.create_liveness(ridge.now_us)
+    for _ in range(2):  # The turns of this minute.
+        liveness.compute_gains(ridge.now_us)
     ridge.state.note_alive([10], ridge.now_us, ridge.now_us)
     assert liveness.compute_gains(ridge.now_us)[10] < HEARTBEAT_GAIN
