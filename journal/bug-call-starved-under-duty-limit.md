@@ -20,7 +20,8 @@ Positions still wait for a whole turn, which such a line seldom affords.
 
 A model tester found that an urgent message 15 s after a call took far longer than before. The repeater had spent its whole reserve on that call:
 each turn with it was filled to about 107 bytes, and was repeated for peers that had no airtime for an echo.
-Now a turn that spends the reserve has only calls and acknowledgements, and a repeat leaves the reserve that mail leaves.
+Now a repeat leaves the reserve that mail leaves. That helps only a little, so **this stays open**.
+We also tried short turns: one that spends the reserve has only calls and acknowledgements.
 
 Three radios around a repeater at 1%, five calls on each of six seeds, in seconds:
 
@@ -31,9 +32,15 @@ Three radios around a repeater at 1%, five calls on each of six seeds, in second
 | Short turns | 3.5, 97 | 44, 277 |
 | Short turns, and the call log is no mail | 4, 431 | 55, 416 |
 | Short turns, and a repeat leaves 1.2 turns | 3, 97 | 28, 178 |
-| **Short turns, and a repeat leaves 0.5 turns** | 3, 97 | 17, 147 |
+| Short turns, and a repeat leaves 0.5 turns | 3, 97 | 17, 147 |
+| **Whole turns, and a repeat leaves 0.5 turns** | 4 | 51 (66 with the texts of the test) |
 
-On the line of four, the worst of 12 seeds went from 33 to 29 s. Test: `test_call_leaves_airtime_for_the_next_urgent_message`.
+We landed the short turns, and took them out when another model tester sent an urgent message every 120 s over three repeaters. No whole turn was then ever affordable:
+the position p95 rose to about an hour, and urgent messages waited up to 39 minutes for their predecessors. With a whole turn after 2, 3 or 5 short ones, the p95 was still 19 to 61 minutes.
+Without short turns it is 7 to 10 minutes, and the slowest urgent message takes 10 to 21 (three seeds).
+
+A larger reserve for repeats delays the call itself: on the line of four, the worst of 20 seeds is 74 s with 0.5 turns, 127 s with 1, 103 s with 1.5 and 468 s with 2.4.
+Expected failure: `test_call_leaves_airtime_for_the_next_urgent_message`.
 
 ## Statuses as mail caused false gone reports
 

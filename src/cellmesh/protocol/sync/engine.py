@@ -588,8 +588,6 @@ class Gossip:
         self._window.are_turns_lost = self._turns.are_turns_lost()
 
     def _build_turn(self, relay: Relay, slot: int, now_us: int) -> OutgoingFrame:
-        if frame := self._build_call_turn(relay, slot, now_us):
-            return frame
         backbone, turns = self._backbone, self._turns
         relay_count = len(self._neighbours.list_relays(now_us))
         probability = max(BEACON_RELAY_COUNT / (1 + relay_count), MIN_BEACON_PROBABILITY)
@@ -639,24 +637,6 @@ class Gossip:
         may_borrow = relay.has_backlog() and not relay.queue.has_parallel_paths()
         may_borrow &= not (turns.is_settling() and self._context.is_repeater)
         self._free_colours = turns.list_free_colours(now_us) if may_borrow else []
-        return frame
-
-    def _build_call_turn(self, relay: Relay, slot: int, now_us: int) -> OutgoingFrame | None:
-        """Return a turn of calls alone if it spends the reserve, which the next call needs too."""
-        budget, airtime_us = self._budget, self.grid.airtimes_us[SlotKind.TURN]
-        if not (self.grid.are_turns_limited and relay.queue.has_waiting_call()):
-            return None
-        routine_us = budget.add_reserve(airtime_us + budget.notice_reserve_us, Priority.ROUTINE)
-        if budget.get_balance_us(now_us) >= routine_us:
-            return None
-        frame = self._framer.create_frame(slot, self._framer.has_lagging_neighbour)
-        relay.add_urgent_records(frame.body, now_us)
-        if not frame.body.items:
-            return None
-        relay.acknowledgements.flush_items(frame.body)
-        self._turns.note_sent_turn(slot)
-        relay.note_sent_turn(frame.body, slot)
-        budget.draw_turn_jitter()
         return frame
 
     def _build_liveness_turn(self, slot: int, now_us: int) -> OutgoingFrame | None:
