@@ -15,3 +15,6 @@ The first fix waited for any node's acknowledgement of the identity.
 Now one boot of one relay must have acknowledged both. After any other acknowledgement the walk-in sends its identity again.
 Attaching the identity to each record would have put every call into fragments. The cost is one more exchange after each boot of the walk-in, and with each new relay.
 Test: `test_walk_in_is_acknowledged_only_by_a_holder_of_its_identity`.
+
+**Places had the same hole,** as a further model tester found: no running node listed a dead walk-in's acknowledged hazard. They now need a holder of the identity too.
+A status or a display name still needs only that some node has acknowledged the identity.

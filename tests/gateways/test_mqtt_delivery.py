@@ -154,9 +154,9 @@ def test_receive_maximum_is_respected(stub_node):
 
 
 def test_late_dismissal_spares_a_newer_place(stub_node, broker, gateway):
-    def set_place(sequence, latitude):
-        places = {"place_0": create_place_cell(sequence, "Zone", (latitude, -121))}
-        view = remove_cells(stub_node.views[1], "gone", 900)
+    def set_place(sequence, latitude, address=1, name="Zone"):
+        places = {"place_0": create_place_cell(sequence, name, (latitude, -121))}
+        view = remove_cells(stub_node.views[address], "gone", 900)
         stub_node.set_view(replace(view, last_known=LateCells(places=places)))
 
     def wait_for_payload(text):
@@ -169,6 +169,9 @@ def test_late_dismissal_spares_a_newer_place(stub_node, broker, gateway):
     set_place(2, 39.2)
     gateway.start()
     wait_until(lambda: b"39.2" in (stub_node.data_directory / PLACE_LOG_NAME).read_bytes())
+    # The log precedes the feed, which has the change once the log has the next one.
+    set_place(1, 39.3, 2, "Later")
+    wait_until(lambda: b"Later" in (stub_node.data_directory / PLACE_LOG_NAME).read_bytes())
     broker.accept_connection(True, encode_publication("m/dismiss", "Zone", 1))
     second_version = wait_for_payload(b"39.2")["version"]
     payload = json.dumps({"name": "Zone", "version": first_version})

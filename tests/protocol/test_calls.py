@@ -143,18 +143,20 @@ def test_cells_of_a_walk_in_are_acknowledged_only_with_its_identity(dee):
     assert not dee.state.has_pending_call
 
 
-@pytest.mark.parametrize("kind", ["emergency", "urgent message", "message"])
+@pytest.mark.parametrize("kind", ["emergency", "urgent message", "message", "place"])
 def test_walk_in_is_acknowledged_only_by_a_holder_of_its_identity(dee, kind):
     state, identity = dee.state, dee.get_cell(dee, MEMBER)
     first_holder, rebooted_holder, third_holder = (1, 10), (1, 11), (2, 20)
     state.note_held_elsewhere(identity, first_holder)
     if kind == "emergency":
         write_emergency(dee, "trapped")
+    elif kind == "place":
+        state.write_cell(PLACE_KINDS[0], "hazard", dee.now_us)
     else:
         state.send_message("#all", "trapped", dee.now_us, is_urgent=kind != "message")
     (call,) = state.unacknowledged.values()
     state.note_held_elsewhere(call, rebooted_holder)
-    assert state.has_pending_call == (kind != "message")
+    assert state.has_pending_call == (kind not in ("message", "place"))
     assert list(state.unacknowledged.values()) == [identity]
     state.note_held_elsewhere(identity, third_holder)
     assert list(state.unacknowledged.values()) == [call]
