@@ -1,0 +1,30 @@
+# Where the time goes at the limits
+
+Whole runs on 640 node processes, each on its scenario's own seed. The figures are simulated seconds, from `benchmarks/air_profile.py` and the frames of the history.
+A request is one delivery, and each message has the same total weight. Computing takes no simulated time, and a sync fits into a slot's guard time, so a message is either sent or waits.
+
+## Before, at `74443c7`
+
+| | `hills` | `mayday` | `blackout` |
+|---|---|---|---|
+| One delivery: typical; slowest 1% | 6.8; **107** | 14.8; **440** | 13.6; **131** |
+| The limit, on an idle channel | 2: an uplink and three hops of 0.45 s | 30: 170 replies of 0.45 s in two minutes, 2.5 captured at once | 2: the backlog arrives at one message a second, and each takes 0.45 s |
+| The median message to over 300 readers: half; 90%; the last | 9; 20; 261 | 13; 19; 143 | 50; 52; 134 |
+| Up to p90: waiting for the first frame | 28% | 42% | **64%** |
+| Sending the uplink, with its retries | 5% | 16% | 6% |
+| Crossing, until a repeater in the reader's range sends it | **59%** | 38% | 27% |
+| Repeats, repair and earlier messages | 8% | 4% | 4% |
+| The slowest 1%: waiting for the first frame | 1% | 8% | **84%** |
+| Uplink retries | 12% | **60%** | 0% |
+| Crossing | 10% | 31% | 6% |
+| Repeats, repair and earlier messages | **76%** | 1% | 9% |
+| Position p95; map fill p95 | 1,604; 2,693 | 895; 523 | 2,407; 406 |
+| Time with a frame in the air, from 900 s | 95% | 95% | 90% |
+| Repeaters' bytes from 900 to 3,000 s: messages; rows; liveness; repair | 17; 54; 7; 10% | 32; 34; 11; 12% | 30; 39; 8; 13% |
+| The same from 3,000 to 4,500 s | 17; 51; 8; 13% | 19; 29; 11; **29%** | 0; 78; 5; 6% |
+
+The channel is never idle, and the nodes mostly wait, so the work is in how they coordinate:
+
+- **`hills`:** the last readers are last because a push ends before it has reached them. The schedule and the estimates must follow the links that exist.
+- **`mayday` and `blackout`:** the last messages wait for the one window of a round. Airtime must move to the queue.
+- **Recovery:** 20 minutes after `mayday`'s replies, repair still takes 29% of the turns. In `blackout`'s quiet, rows take 78% and the copies still do not converge, so these are not the missing ones.
