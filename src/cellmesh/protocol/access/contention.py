@@ -68,8 +68,11 @@ class WindowBackoff:
         self._granted_rounds: deque[int] = deque(maxlen=BACKLOG_ROUNDS)
         self._attempt_round = 0
 
-    def get_probability(self, slot: int, is_fresh: bool) -> float:
-        """A first attempt after a pause is `is_fresh`, and defers to no grant."""
+    def get_probability(self, slot: int, is_fresh: bool, is_spaced: bool = False) -> float:
+        """A first attempt after a pause is `is_fresh`, and defers to no grant.
+
+        With `is_spaced`, the frame repeats nothing whose echo is due.
+        """
         round_number = self._grid.count_slots(SlotKind.WINDOW, slot)
         if is_fresh or self.has_grant(slot):
             return 1.0
@@ -77,7 +80,9 @@ class WindowBackoff:
             return 0.0
         is_reserved = round_number < self._granted_round + GRANT_ROUNDS
         probability = self._compute_retry_probability(slot)
-        if self.attempt_count and self.is_congested(slot):
+        if is_spaced:
+            probability = self._probability
+        elif self.attempt_count and self.is_congested(slot):
             is_echo_due = round_number > self._attempt_round + ECHO_ROUNDS - self.attempt_count
             persistence = MAX_PERSISTENCE * (1 - self._get_granted_share(slot)) ** 2
             persistence *= self._repeat_count > 2 * ECHO_ROUNDS  # Only a weak sender needs it.

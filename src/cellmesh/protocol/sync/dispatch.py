@@ -132,7 +132,7 @@ class FrameDispatcher:
             if self.relay is not None:
                 self._borrower.note_heard_turn(frame.slot)
             self._turns.note_heard_turn(frame.slot, sender)
-            self._uplink.window.calls.note_turn()
+            self._uplink.window.note_turn(neighbour.margin_db, now_us)
             if self._is_local_turn(sender):
                 self._uplink.voucher.note_neighbour(sender)
             else:

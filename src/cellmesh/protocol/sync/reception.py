@@ -110,7 +110,7 @@ class RecordReceiver:
             if old is not None:
                 self._offers.remove_record(old.key)
             if new is not None:
-                self._uplink.window.calls.note_record(new, now_us)
+                self._uplink.window.note_record(new, now_us)
             if self.relay is None:
                 if new is not None and new.key in self._state.unacknowledged:
                     self._uplink.note_own_record(new, now_us)

@@ -9,6 +9,7 @@ from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import END, SITE, Cell, Key, Message, Receipt, Record, is_urgent
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.fragments import Fragmenter
+from cellmesh.protocol.sync.in_flight import InFlightRecords
 from cellmesh.protocol.sync.offers import SETTLE_ROUNDS, Offers
 from cellmesh.protocol.sync.relay import create_update
 from cellmesh.protocol.sync.urgency import UrgentCalls
@@ -18,6 +19,7 @@ from cellmesh.protocol.wire.frames import Fragment, Reservation, Update
 BACKLOG_RECORD_COUNT = 8  # Four windows, which is as long as it takes to get a turn.
 BACKLOG_RECEIPT_COUNT = 3  # A report has room for one receipt, and a window for this many.
 MAX_BUSY_COUNT = 2  # Of the last ten windows. With more, messages are waiting for them.
+LOADED_RETRY_PROBABILITY = 0.6  # Or the senders of one window would meet again after their timeout.
 CONTROL_PROBABILITY = 0.5  # Of a claim or a request. One event often gives two nodes one each.
 
 
@@ -40,6 +42,7 @@ class Window:
         self._pending_us: dict[Key, int] = {}  # Since when each own record waits.
         self._offsets: dict[Key, int] = {}  # A long record's fragments are sent in rotation.
         self._sent_keys: set[Key] = set()  # In this node's last window.
+        self._in_flight = InFlightRecords(grid, state)
         self._echoed_us = DISTANT_PAST_US
         self.calls = UrgentCalls(context, grid, state)
         self._is_record_displaced = False  # The last window's claim or route left it no room.
@@ -70,6 +73,17 @@ class Window:
     def count_own_messages(self) -> int:
         return sum(isinstance(each, Message) for each in self._state.unacknowledged.values())
 
+    def note_record(self, record: Record, now_us: int) -> None:
+        """Take a record that is new to this node."""
+        self.calls.note_record(record, now_us)
+        self._in_flight.note_new_record(record, now_us)
+
+    def note_turn(self, margin_db: float, now_us: int) -> None:
+        """Take a turn. A repeater has more power, so those near the best link count too."""
+        self.calls.note_turn()
+        if margin_db > self.calls.margin_db:
+            self._in_flight.note_near_turn(now_us)
+
     def note_echo(self, record: Record, now_us: int) -> bool:
         """Take proof that a relay holds `record`; return whether that is this node's success."""
         is_offered = self._offers.note_echo(record, now_us)
@@ -78,7 +92,7 @@ class Window:
             return False
         self._offsets.pop(record.key, None)
         self._pending_us.pop(record.key, None)
-        if is_answer := record.key in self._sent_keys:
+        if is_answer := self._in_flight.note_echo(record) or record.key in self._sent_keys:
             self.backoff.reset_probability()
         if is_answer or is_pending:
             self._echoed_us, self.calls.attempt_count = now_us, 0
@@ -107,7 +121,19 @@ class Window:
             share = CONTROL_PROBABILITY
         is_fresh &= not self.backoff.attempt_count and now_us > self._echoed_us + self._settle_us
         is_fresh &= bool(self._state.unacknowledged)  # An offer always defers to a grant.
-        probability = share * self.backoff.get_probability(slot, is_fresh)
+        own_records = [record for record, _ in self._iterate_own_records(now_us) if share == 1]
+        in_flight, margin_db = self._in_flight, self.calls.margin_db
+        # A node that stops has no time for a timeout.
+        is_loaded = bool(own_records) and in_flight.is_loaded(now_us) and not self._state.is_ended
+        is_pipelining = bool(own_records) and self._is_pipelining(now_us)
+        probability = share * self.backoff.get_probability(
+            slot, is_fresh, is_loaded or is_pipelining
+        )
+        if is_loaded and not (is_fresh or is_pipelining):
+            is_early = all(in_flight.is_retry_early(x, margin_db, now_us) for x in own_records)
+            is_certain = self.backoff.has_grant(slot) or not self.backoff.attempt_count
+            max_probability = 1 if is_certain else LOADED_RETRY_PROBABILITY
+            probability = 0 if is_early else min(probability, max_probability)
         return self._context.rng.random() < max(probability, self.calls.get_probability())
 
     def add_reservation(self, body: FrameBody, now_us: int) -> None:
@@ -117,9 +143,11 @@ class Window:
             body.add_item(Reservation(self._context.address))
 
     def add_records(self, body: FrameBody, now_us: int) -> None:
-        """Messages go in order, so that no relay gets one without those before it."""
+        """Messages go in order, without those whose echo is due while others wait."""
         attempt_count = self.backoff.attempt_count
         own_records = list(self._state.unacknowledged.values())
+        if self._is_pipelining(now_us):
+            own_records = [x for x in own_records if not self._in_flight.is_in_flight(x, now_us)]
         # The order alternates, or one record could block another that needs the room.
         own_records.sort(key=lambda each: isinstance(each, Message) != bool(attempt_count % 2))
         own_records.sort(key=lambda each: isinstance(each, Receipt))
@@ -136,15 +164,30 @@ class Window:
             if is_message and record.owner in blocked_owners:
                 continue
             purpose = None if record.key in self._state.unacknowledged else Purpose.REPAIR
-            is_whole = self._add_record(body, record, purpose, not added_count)
+            is_whole = self._add_record(body, record, purpose, not added_count, now_us)
             added_count += is_whole is not None
             if is_message and not is_whole:
                 blocked_owners.add(record.owner)
             if not index:
                 self._is_record_displaced = has_prefix and is_whole is None
 
+    def _is_pipelining(self, now_us: int) -> bool:
+        """Return whether echoes come, and a record waits behind some that are in flight.
+
+        Without echoes, a later message would only leave the readers that overhear it with a hole.
+        """
+        if self.calls.has_own_call() or now_us >= self._echoed_us + self._settle_us:
+            return False
+        records = (record for record, _ in self._iterate_own_records(now_us))
+        return len({self._in_flight.is_in_flight(each, now_us) for each in records}) == 2
+
     def _iterate_pending_times_us(self, now_us: int) -> Iterator[int]:
-        """Yield since when each record that needs a window waits. The others fit into reports."""
+        """Yield since when each record that needs a window waits."""
+        yield from (since_us for _, since_us in self._iterate_own_records(now_us))
+        yield from (due_us for _, due_us in self._offers.list_due_records(now_us))
+
+    def _iterate_own_records(self, now_us: int) -> Iterator[tuple[Record, int]]:
+        """Yield those that need a window, and since when. The others fit into reports."""
         receipt_count = 0
         for key, record in self._state.unacknowledged.items():
             since_us = self._pending_us.setdefault(key, now_us)
@@ -157,17 +200,16 @@ class Window:
                 if is_due and (
                     self.are_windows_idle(now_us) or now_us > since_us + self._grid.catch_up_us
                 ):
-                    yield since_us
+                    yield record, since_us
             elif not (isinstance(record, Cell) and record.kind == SITE):
-                yield now_us if isinstance(record, Cell) and record.kind == END else since_us
-        for _, due_us in self._offers.list_due_records(now_us):
-            yield due_us
+                is_end = isinstance(record, Cell) and record.kind == END
+                yield record, now_us if is_end else since_us
 
     def _add_record(
-        self, body: FrameBody, record: Record, purpose: Purpose | None, is_first: bool
+        self, body: FrameBody, record: Record, purpose: Purpose | None, is_first: bool, now_us: int
     ) -> bool | None:
         """Return True if all of `record` is added, False if a fragment is, and otherwise None."""
-        update, is_whole = create_update(self._state, record), True
+        update, is_whole, is_last = create_update(self._state, record), True, True
         if not body.add_item(update, purpose):
             if not is_first or body.count_bits(update) <= body.free_bits + body.writer.size_bits:
                 return None
@@ -175,6 +217,9 @@ class Window:
             if (fragment := self._fragmenter.add_fragment(body, update, offset, purpose)) is None:
                 return None
             self._offsets[record.key], is_whole = fragment.offset + len(fragment.data), False
+            is_last = self._offsets[record.key] == fragment.size_bytes
+        if is_last and purpose is None:
+            self._in_flight.note_send(record, now_us)
         if is_first:
             self._sent_keys.clear()
         self._sent_keys.add(record.key)

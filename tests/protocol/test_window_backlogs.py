@@ -1,0 +1,121 @@
+"""A sender spends its windows on records that no relay has, while their echoes are slow."""
+
+import pytest
+
+from cellmesh.protocol.access.slots import SlotKind
+from cellmesh.protocol.core.records import Message
+from cellmesh.protocol.sync.fragments import Fragmenter
+from cellmesh.protocol.sync.in_flight import LOAD_ROUNDS, MARGIN_RANGE_DB, SENDER_COUNT_RANGE
+from cellmesh.protocol.sync.offers import Offers
+from cellmesh.protocol.sync.window import Window
+from tests.support.raw_text import create_raw_text
+
+WEAK_MARGIN_DB, STRONG_MARGIN_DB = MARGIN_RANGE_DB
+
+
+class Sender:
+    """The window of one node, whose rounds the test plays."""
+
+    def __init__(self, node, monkeypatch):
+        self.node, self.grid = node, node.grid
+        self._fragmenter = Fragmenter(node.context.network)
+        offers = Offers(node.context, node.grid)
+        self.window = Window(node.context, node.grid, node.state, self._fragmenter, offers)
+        monkeypatch.setattr(node.context.rng, "random", lambda: 0.0)  # Any chance is taken.
+
+    def play_round(self):
+        """Return the numbers of the messages that the node sends in the next window."""
+        node, grid = self.node, self.grid
+        node.timeline.advance(grid.round_us / 1e6)
+        slot = grid.find_slot(SlotKind.WINDOW, grid.find_next_slot(node.mesh_us))
+        if not self.window.draw_access(slot, False, node.now_us):
+            return []
+        body = node.framer.create_frame(slot).body
+        self.window.add_records(body, node.now_us)
+        self.window.note_attempt(body, slot)
+        return [each.number for each in self._fragmenter.list_message_ids(body.items)]
+
+    def acknowledge_message(self, message):
+        self.window.note_echo(message, self.node.now_us)
+        self.node.state.note_held_elsewhere(message)
+
+    def hear_many_senders(self, template: Message):
+        """The store dates a message by its key, so all these count as new."""
+        for owner in range(100, 100 + SENDER_COUNT_RANGE[1]):
+            message = template._replace(owner=owner)
+            self.node.state.store._sent_us[message.key] = self.node.now_us
+            self.window.note_record(message, self.node.now_us)
+
+
+@pytest.fixture
+def sender(ana, monkeypatch):
+    return Sender(ana, monkeypatch)
+
+
+def start_backlog(sender, size_bytes):
+    """Return messages that wait behind one which a relay has just echoed."""
+    first = sender.node.send_message("#all", "first")
+    assert sender.play_round() == [first.number]
+    sender.acknowledge_message(first)
+    return [sender.node.send_message("#all", create_raw_text(size_bytes)) for _ in range(8)]
+
+
+def test_backlog_goes_on_while_echoes_are_due_and_repeats_after_a_lap(sender):
+    numbers = [each.number for each in start_backlog(sender, 22)]
+    frames = [sender.play_round() for _ in range(5)]
+    assert frames == [[each] for each in (*numbers[:4], numbers[0])]
+
+
+def test_next_long_message_follows_the_last_fragment(sender):
+    first, second, *_ = (each.number for each in start_backlog(sender, 40))
+    assert [sender.play_round() for _ in range(4)] == [[first], [first], [second], [second]]
+
+
+def test_echo_of_an_earlier_window_ends_the_backoff(sender):
+    messages = start_backlog(sender, 22)
+    for _ in range(3):
+        sender.play_round()
+    sender.acknowledge_message(messages[0])
+    assert sender.window.backoff.attempt_count == 0
+
+
+def count_rounds_to_retry(sender):
+    return next(count for count in range(1, LOAD_ROUNDS) if sender.play_round())
+
+
+@pytest.mark.parametrize(
+    ("is_loaded", "margin_db", "expected_count"),
+    [(False, STRONG_MARGIN_DB, 1), (True, WEAK_MARGIN_DB, 2), (True, STRONG_MARGIN_DB, 3)],
+)
+def test_strong_sender_among_many_waits_a_lap_for_its_echo(
+    sender, is_loaded, margin_db, expected_count
+):
+    assert round(sender.grid.lap_us / sender.grid.round_us) == 3
+    message = sender.node.send_message("#all", "leaving now")
+    sender.window.calls.margin_db = margin_db
+    if is_loaded:
+        sender.hear_many_senders(message)
+    assert sender.play_round() == [message.number]
+    assert count_rounds_to_retry(sender) == expected_count
+
+
+@pytest.mark.parametrize(("margin_offset_db", "expected_count"), [(-10, 3), (3, 1)])
+def test_turn_of_the_nearest_repeater_ends_the_wait(sender, margin_offset_db, expected_count):
+    sender.hear_many_senders(sender.node.send_message("#all", "leaving now"))
+    sender.window.calls.margin_db = STRONG_MARGIN_DB
+    assert sender.play_round()
+    turn_us = sender.node.now_us + sender.grid.round_us // 2
+    sender.window.note_turn(STRONG_MARGIN_DB + margin_offset_db, turn_us)
+    assert count_rounds_to_retry(sender) == expected_count
+
+
+@pytest.mark.parametrize("cause", ["call", "shutdown"])
+def test_call_and_shutdown_wait_for_no_echo(sender, cause):
+    node = sender.node
+    sender.hear_many_senders(node.send_message("#all", "leaving now"))
+    sender.window.calls.margin_db = STRONG_MARGIN_DB
+    if cause == "call":
+        node.state.send_message("#all", "trapped", node.now_us, True, False)
+    else:
+        node.state.end_session(node.now_us)
+    assert sender.play_round() and sender.play_round()
