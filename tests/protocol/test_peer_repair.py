@@ -3,8 +3,10 @@
 import pytest
 
 from cellmesh.protocol.core.records import STATUS, Cell, Message
+from cellmesh.protocol.interface import OwnerState
+from cellmesh.protocol.sync.framing import Framer
 from cellmesh.protocol.values import CellKind
-from cellmesh.protocol.wire.frames import PeerMarker, Update
+from cellmesh.protocol.wire.frames import LivenessSet, PeerMarker, Rows, Update
 from cellmesh.scenario.model import Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
@@ -77,3 +79,45 @@ def test_peers_send_nothing_once_the_reader_has_caught_up(mesh, monkeypatch):
     frames.clear()
     mesh.advance(REPAIR_TIMEOUT_S)
     assert frames == []
+
+
+def omit_evidence(monkeypatch, reader, owner):
+    """Leave `reader` only the peer frames' evidence of `owner`."""
+    open_payload = Framer.open_payload
+
+    def open_without_evidence(framer, request_us, payload):
+        frame = open_payload(framer, request_us, payload)
+        if frame is None or framer._context.address != reader or is_peer_frame(frame):
+            return frame
+        items = [
+            Rows(tuple(x for x in item.rows if x.address != owner)) if type(item) is Rows else item
+            for item in frame.items
+            if type(item) is not LivenessSet
+        ]
+        return None if frame.origin.sender == owner else frame._replace(items=items)
+
+    monkeypatch.setattr(Framer, "open_payload", open_without_evidence)
+
+
+def leave_and_return(mesh, reader):
+    mesh.apply_action("partition", [reader])
+    mesh.advance(700)
+    mesh.apply_action("heal", [reader])
+
+
+def test_returned_reader_gets_the_evidence_that_the_relays_omit_from_a_peer(mesh, monkeypatch):
+    reader, owner = mesh.get_index("ana"), mesh.get_index("far")
+    mesh.apply_action("crash", ["cho"])  # Three near radios fill the slots of so short a cycle.
+    leave_and_return(mesh, "ana")
+    omit_evidence(monkeypatch, reader, owner)
+    for _ in range(30):
+        mesh.advance(10)
+        assert mesh.get_owner("ana", "far").state is OwnerState.ALIVE
+
+
+def test_returned_reader_that_no_peer_hears_stops_after_ten_requests(mesh, monkeypatch):
+    leave_and_return(mesh, "ana")
+    frames = []
+    drop_frames(monkeypatch, lambda frame, _: is_peer_frame(frame) and not frames.append(frame))
+    mesh.advance(REPAIR_TIMEOUT_S)
+    assert 1 <= len({x.slot for x in frames if LivenessSet in map(type, x.items)}) <= 10

@@ -123,7 +123,7 @@ class FrameDispatcher:
         exposure = demand = 0.0
         if origin.is_turn:
             neighbour = neighbours.note_frame(sender, margin_db, now_us)
-            if now_us > self.turn_us + ABSENCE_LAPS * self._grid.turn_interval_us:
+            if self.is_cut_off(now_us):
                 self._uplink.window.backoff.reset_probability()
                 self._uplink.window.calls.note_return()
             if now_us > self.turn_us + self._grid.catch_up_us:
@@ -151,9 +151,8 @@ class FrameDispatcher:
             is_advertisement = self._discovery.is_cut_off and item_types <= {Route}
             if not is_advertisement or self._grid.get_kind(frame.slot) is SlotKind.WINDOW:
                 self._uplink.note_report(sender, frame.slot, is_request)
-            is_cut_off = now_us > self.turn_us + ABSENCE_LAPS * self._grid.turn_interval_us
             needs_candidates = self._backbone.is_root or self._backbone.may_recruit_without_offer()
-            if sender in neighbours or needs_candidates or is_cut_off:
+            if sender in neighbours or needs_candidates or self.is_cut_off(now_us):
                 neighbours.note_frame(sender, margin_db, now_us)
             if self.relay is not None:
                 demand = min(max(margin_db / FULL_DEMAND_MARGIN_DB, MIN_NEARNESS), 1)
@@ -279,6 +278,9 @@ class FrameDispatcher:
                 self.relay.queue.request_record(held, demand, now_us)
         for text in self._state.presence.list_unnamed_texts(row, now_us):
             self._records.offer_record(text, demand, now_us)
+
+    def is_cut_off(self, now_us: int) -> bool:
+        return now_us > self.turn_us + ABSENCE_LAPS * self._grid.turn_interval_us
 
     def is_sparse_relay(self) -> bool:
         relay = self.relay

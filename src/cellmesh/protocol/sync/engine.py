@@ -20,6 +20,7 @@ from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Framer, OutgoingFrame
 from cellmesh.protocol.sync.liveness import Liveness
 from cellmesh.protocol.sync.offers import SETTLE_ROUNDS, Offers
+from cellmesh.protocol.sync.peer_evidence import PeerEvidence
 from cellmesh.protocol.sync.peers import PeerRepair
 from cellmesh.protocol.sync.reception import RecordReceiver
 from cellmesh.protocol.sync.relay import Relay, create_update
@@ -77,7 +78,8 @@ class Gossip:
         self._repair = Repair(
             context, grid, state, self._offers, lambda *offer: self._records.offer_record(*offer)
         )
-        self._peers = PeerRepair(context, grid, state, self._repair)
+        evidence = PeerEvidence(context, grid, state.presence, self._liveness)
+        self._peers = PeerRepair(context, grid, state, self._repair, evidence)
         self._bulletins = BulletinUplink(context, grid, state)
         self._borrower = TurnBorrower(context, grid)
         self._window = Window(context, grid, state, self._fragmenter, self._offers)
@@ -212,6 +214,12 @@ class Gossip:
             self._records.spread_changes(now_us)
         elif frame.items or not origin.is_turn or sender in self.grid.initial_colours:
             self._peers.note_sender(sender, margin_db, now_us)
+            if (
+                origin.is_turn
+                and not self._context.is_repeater
+                and self._dispatcher.is_cut_off(now_us)
+            ):
+                self._peers.evidence.note_return(now_us)
             self._dispatcher.receive_items(frame, margin_db, now_us)
             if self._dispatcher.needs_review:
                 self._dispatcher.needs_review, self._review_us = False, now_us

@@ -168,7 +168,9 @@ class Liveness:
         """Add the newest set of all owners that fits into the free bits of `body`, if any."""
         steps, frame_step = self._compute_steps(now_us), body.origin.time_us // LIVENESS_STEP_US
         step, _ = _choose_step(steps, frame_step, (body.free_bits, body.free_bits))
-        body.add_item(_build_set(steps, step, range(len(steps))))
+        for each in range(step, frame_step - MAX_AGE_STEPS - 1, -1):  # The size was an estimate.
+            if body.add_item(_build_set(steps, each, range(len(steps)))):
+                return
 
     def compute_gains(self, now_us: int) -> NDArray[np.float64]:
         """Return, by address, the expiry risk that this node's evidence would remove."""

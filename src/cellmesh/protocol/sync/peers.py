@@ -12,10 +12,11 @@ from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import Key, Record
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.framing import Frame
+from cellmesh.protocol.sync.peer_evidence import PeerEvidence
 from cellmesh.protocol.sync.relay import create_update
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.wire.frame_codec import FrameBody
-from cellmesh.protocol.wire.frames import Filter, PeerMarker, Update
+from cellmesh.protocol.wire.frames import Filter, LivenessSet, PeerMarker, Update
 
 PEER_POWER_DBM = 0
 PEER_MARGIN_DB = 15  # Of a peer frame, which has to outweigh the reports of distant radios.
@@ -28,12 +29,18 @@ MAX_RETRY_CYCLES = 2  # up to this.
 
 class PeerRepair:
     def __init__(
-        self, context: NodeContext, grid: SlotGrid, state: NodeState, repair: Repair
+        self,
+        context: NodeContext,
+        grid: SlotGrid,
+        state: NodeState,
+        repair: Repair,
+        evidence: PeerEvidence,
     ) -> None:
         self._context = context
         self._grid = grid
         self._state = state
         self._repair = repair
+        self.evidence = evidence
         self.is_enabled = False  # This node is a radio among many repeaters, and does not relay.
         self.backoff_db = max(0, context.provisioning.max_tx_power_dbm - PEER_POWER_DBM)
         self._heard_us: dict[int, int] = {}  # By peer.
@@ -52,6 +59,9 @@ class PeerRepair:
 
     def receive_frame(self, frame: Frame, margin_db: float, now_us: int) -> None:
         state, repair, round_us = self._state, self._repair, self._grid.round_us
+        may_answer = self.is_enabled and margin_db >= PEER_MARGIN_DB
+        if not self._has_answers():
+            self._answer_probability = self._compute_probability(now_us)
         for item in frame.items:
             if isinstance(item, Update) and isinstance(record := item.content, Record):
                 created_us = item.created_us - state.clock.offset_us
@@ -64,25 +74,24 @@ class PeerRepair:
                     self._answers.pop(record.key, None)
                 self._answer_us = now_us + 2 * round_us  # That peer may have more.
                 self._answer_probability = self._compute_probability(now_us)
-            elif isinstance(item, Filter | MissingMessages):
-                if not (self.is_enabled and margin_db >= PEER_MARGIN_DB):
-                    continue
-                if not self._answers:
-                    self._answer_probability = self._compute_probability(now_us)
+            elif isinstance(item, LivenessSet):
+                self.evidence.receive_set(item, may_answer, now_us)
+            elif isinstance(item, Filter | MissingMessages) and may_answer:
                 for answer in repair.list_peer_answers(item, frame.origin):
                     held = self._answers.get(answer.key, answer)
                     self._answers[answer.key] = max(held, answer, key=lambda each: each.order)
 
     def find_slot(self, first_slot: int, now_us: int) -> int | None:
-        if not self.is_enabled:
+        needs_evidence = self.evidence.is_request_due(now_us)  # It still relays after an absence.
+        if not (self.is_enabled or needs_evidence):
             return None
         due_us = max(self._retry_us, self._repair.get_due_us())
-        if now_us >= due_us and self._count_peers(now_us):
+        if self.is_enabled and now_us >= due_us and self._count_peers(now_us):
             self._is_request_due, self._retry_us = True, now_us + self._retry_interval_us
             max_interval_us = MAX_RETRY_CYCLES * self._grid.cycle_us
             self._retry_interval_us = min(2 * self._retry_interval_us, max_interval_us)
             self._hold_requests(now_us)
-        if not (self._is_request_due or self._answers):
+        if not (self._is_request_due or needs_evidence or self._has_answers()):
             return None
         report_count = self._grid.report_count
         return self._grid.find_slot(SlotKind.WINDOW, first_slot + report_count) - report_count
@@ -90,15 +99,20 @@ class PeerRepair:
     def fill_frame(self, body: FrameBody, now_us: int) -> bool:
         """Return whether to send `body`."""
         body.add_item(PeerMarker())
+        self.evidence.add_request(body, now_us)
         if self._is_request_due:
             self._is_request_due = False
             self._repair.add_peer_requests(body)
-        if self._answers and now_us >= self._answer_us:
+        if self._has_answers() and now_us >= self._answer_us:
             is_sender = self._context.rng.random() < self._answer_probability
             self._answer_probability = 1 if is_sender else 2 * self._answer_probability
             if is_sender:
+                self.evidence.add_answer(body, now_us)
                 self._add_answers(body)
         return len(body.items) > 1
+
+    def _has_answers(self) -> bool:
+        return bool(self._answers) or self.evidence.is_answer_due
 
     def _add_answers(self, body: FrameBody) -> None:
         """A record that exceeds a whole frame is left to the relays, which send fragments."""
