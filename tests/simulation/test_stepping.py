@@ -24,6 +24,15 @@ def simulation():
     return simulation
 
 
+@pytest.mark.parametrize(
+    ("action", "nodes", "value"),
+    [("loss", [], "0.5"), ("clock_step", [0], "60"), ("status", [0], None), ("crash", [0], "now")],
+)
+def test_value_of_another_type_than_the_action_takes_is_refused(simulation, action, nodes, value):
+    with pytest.raises(TypeError, match=f"action '{action}' takes .*, but value={value!r}"):
+        simulation.apply_action(action, nodes, value)
+
+
 def request_radio(simulation, node, *effects):
     """The write makes the host read the new deadline."""
     mesh_node = simulation.get_node(node)

@@ -3,6 +3,7 @@
 import contextlib
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
+from numbers import Real
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -40,6 +41,17 @@ NodeKey = int | str
 """A node's index or name."""
 
 DEFAULT_INJECTION_RSSI_DBM = -90
+
+
+def _validate_value(action: Action, value: float | str | None) -> None:
+    if action in (Action.LOSS, Action.CLOCK_STEP):
+        is_valid, expected = isinstance(value, Real), "a number"
+    elif action in (Action.STATUS, Action.ROSTER_NAME, Action.ROSTER_CHANNELS):
+        is_valid, expected = isinstance(value, str), "a str"
+    else:
+        is_valid, expected = value is None, "no value"
+    if not is_valid:
+        raise TypeError(f"action {action.value!r} takes {expected}, but {value=}")
 
 
 class Simulation:
@@ -106,7 +118,8 @@ class Simulation:
         self, action: Action | str, nodes: Iterable[NodeKey] = (), value: float | str | None = None
     ) -> None:
         """Apply an action of `events.csv` now, and advance by 1 µs."""
-        event = Event(self.now_us / 1e6, Action(action), tuple(map(self.get_index, nodes)), value)
+        _validate_value(action := Action(action), value)
+        event = Event(self.now_us / 1e6, action, tuple(map(self.get_index, nodes)), value)
         self._scheduler.schedule_items(self._scheduler.workload.expand_event(self.now_us, event))
         self.advance_to(self.now_us + 1)
 
