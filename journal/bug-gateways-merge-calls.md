@@ -8,6 +8,6 @@
   `calls/ID`. A call that the node no longer lists stays last known.
 - **Which call a request means:** Neither protocol has a field for it, so the order of the stream decides. A dismissal covers what the server had
   confirmed before the request was read. A clear covers a call of which the client was told before the packet's last byte arrived. MQTT clients
-  can also name the `call_id`, which alone covers a request that waited in the client.
+  can also name the `call_id`, and a request that waited in the client [has its own rule](bug-dismissal-hides-later-call.md).
 - **Cost:** On a gateway's first start, ended calls are history and raise no alarm.
 - **Test:** `tests/gateways/test_repeated_calls.py`, `test_late_dismissal_spares_a_newer_place`.

@@ -12,7 +12,11 @@
 | Learn of the reconnection | taky sends nothing at a disconnection (`client_disconnect`). |
 | Chat receipts | ATAK sends them only in a conversation with one contact (`GeoChatService.onCotEvent`). |
 | The whole history at each refresh | Not built: 500 chats a minute for each user, and up to 60 s late. |
-| Repeat after each user's reports | Chosen. It is no proof either: a user whose connection fails right after both reports gets the chat only when a report has gone stale or the gateway reconnects. |
+| Repeat after each user's reports | Chosen. It is no proof either: a user whose connection failed right after both reports still missed the chat. |
+| More repeats after reports | Rejected: any fixed count fails the same way, and the cost grows with the users. |
+| Also repeat each change at ages that double from 15 s | Added. These repeats do not depend on reports and never end, so a link that works again after a time T has the change by 2T + 15 s, plus a ping interval. |
 
 - **Cost:** With one user, a change is sent three times. With many, at most once more every 5 s until each has reported twice.
-- **Test:** `test_user_who_was_briefly_disconnected_gets_what_it_missed`.
+  The doubling adds 13 repeats in a change's first day, whatever the number of users.
+- **Test:** `test_user_who_was_briefly_disconnected_gets_what_it_missed`, `test_user_whose_link_loses_each_replay_gets_a_chat_later`,
+  `test_chat_is_repeated_without_a_report`.

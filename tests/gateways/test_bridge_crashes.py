@@ -25,11 +25,11 @@ def crash_and_restart(rng, mesh, gateway, server):
 
 
 def test_mqtt_loses_no_message_and_sends_none_twice(tmp_path):
-    rng = random.Random(1)
+    rng, options = random.Random(1), ("--prefix", "m", "--forward-direct-messages")
     with (
         LiveMesh(tmp_path) as mesh,
         Mosquitto(tmp_path / "broker") as broker,
-        BridgeGateway("mqtt", mesh.data_directory, "ana", broker.url, "--prefix", "m") as gateway,
+        BridgeGateway("mqtt", mesh.data_directory, "ana", broker.url, *options) as gateway,
         mesh.connect("ben") as ben,
     ):
         for index, text in enumerate(TEXTS):

@@ -109,7 +109,38 @@ def test_displaced_record_is_no_lost_disk(stub_node, bridge, inbox_id, expected_
     stub_node.start()
     add_message(bridge, "end")
     wait_until(lambda: stub_node.sent_messages[-1].text == "end")
-    assert [each.text for each in stub_node.sent_messages].count("Evacuate") == expected_count
+    texts = [each.text for each in stub_node.sent_messages if "Evacuate" in each.text]
+    assert texts == ["[possibly sent before] Evacuate"] * expected_count
+
+
+@pytest.mark.parametrize(
+    ("inbox_id", "boot_ids", "expected_text"),
+    [
+        ("first-disk", ("a", "b", "c"), "Evacuate"),
+        ("first-disk", ("a", "c"), "[possibly sent before] Evacuate"),
+        ("new-disk", ("c",), "[possibly sent before] Evacuate"),
+    ],
+)
+def test_attempt_without_a_response_is_stored_first(stub_node, inbox_id, boot_ids, expected_text):
+    """A gateway that dies during an attempt leaves the store as it is at that attempt."""
+
+    def copy_store(request):
+        if isinstance(request, requests.SendMessage):
+            shutil.copy(store_path, copy_path)
+
+    locator = locate_node(stub_node.data_directory, "base")
+    store_path = locator.get_state_path("tak", "sqlite")
+    copy_path = locator.get_state_path("mqtt", "sqlite")
+    stub_node.boot_ids, stub_node.handle_request = ("a", "b"), copy_store
+    with open_bridge(locator, "tak") as bridge:
+        with bridge.feed.lock:
+            add_message(bridge, "Evacuate")
+            bridge.save_state()
+        wait_until(lambda: bridge.feed.list_items(Request)[0].state == "pending")
+    stub_node.inbox_id, stub_node.boot_ids, stub_node.sent_messages = inbox_id, boot_ids, []
+    stub_node.handle_request = lambda request: None
+    with open_bridge(locator, "mqtt"):
+        assert wait_for_texts(stub_node, 1) == [expected_text]
 
 
 def test_retry_with_another_label_finds_the_first_attempt(tmp_path):

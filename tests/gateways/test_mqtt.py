@@ -24,7 +24,8 @@ def broker(tmp_path):
 
 @pytest.fixture
 def gateway(stub_node, broker):
-    with BridgeGateway("mqtt", stub_node.data_directory, "base", broker.url) as gateway:
+    arguments = ("base", broker.url, "--forward-direct-messages")
+    with BridgeGateway("mqtt", stub_node.data_directory, *arguments) as gateway:
         yield gateway
 
 
@@ -249,7 +250,7 @@ def test_live_mesh_with_full_ring_urgent_limit_and_lost_disk(tmp_path, broker):
     texts = [f"order {index}" for index in range(140)]
     with (
         LiveMesh(tmp_path, speed=20) as mesh,
-        BridgeGateway("mqtt", mesh.data_directory, "ana", broker.url),
+        BridgeGateway("mqtt", mesh.data_directory, "ana", broker.url, "--forward-direct-messages"),
         connect_client(broker, "ana") as client,
         mesh.connect("ben") as ben,
     ):
@@ -284,7 +285,7 @@ def test_live_mesh_with_full_ring_urgent_limit_and_lost_disk(tmp_path, broker):
             return [item.text for item in ben.read_inbox() if hasattr(item, "text")]
 
         wait_until(lambda: len(list_received_texts()) > len(texts))
-        assert list_received_texts() == ["from the lost disk", *texts]
+        assert list_received_texts() == ["[possibly sent before] from the lost disk", *texts]
 
 
 def test_places_stay_as_last_known_until_deleted_or_dismissed(stub_node, broker, gateway, client):

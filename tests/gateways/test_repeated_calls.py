@@ -124,6 +124,44 @@ def test_clear_of_another_call_and_a_late_dismissal_end_nothing(stub_node, broke
         assert client.wait_for_json("nodes/ana/emergency")["value"]["text"] == "third"
 
 
+def test_call_that_its_successor_has_overtaken_is_marked_in_every_client(stub_node, broker):
+    view = stub_node.views[1]
+    for sequence, text in enumerate(("first", "second", "third"), 1):
+        view = add_emergency(view, sequence, text)
+    with (
+        ScriptedTakServer() as server,
+        BridgeGateway("tak", stub_node.data_directory, "base", server.url),
+        MqttClient(broker, "m") as mqtt_client,
+        start_mqtt_gateway(stub_node, broker),
+        run_gateway("meshtastic", stub_node.data_directory, "base") as gateway,
+        open_client(gateway) as client,
+    ):
+        server.accept_connection()
+        client.read_handshake()
+        stub_node.set_view(replace(view, calls=view.calls[2:]))
+        assert "late" not in read_alert(client)
+        assert "next_call_id" not in mqtt_client.wait_for_json("nodes/ana/calls/7-3")
+        wait_until(lambda: list_tak_texts(server) == ["third"])
+
+        stub_node.set_view(view)
+        for call in view.calls[:2]:
+            text = read_alert(client)
+            assert call.text in text and "arrived late" in text
+            mqtt_client.wait_for_json(f"nodes/ana/calls/{call.call_id}", next_call_id="7-3")
+        wait_until(lambda: len(list_tak_texts(server)) == 3)
+        alerts = [each for each in server.events if each.get("type") == "b-a-o-tbl"]
+        for remarks in (each.findtext("detail/remarks") for each in alerts):
+            assert ("arrived late" in remarks) != remarks.startswith("third")
+        wait_until(lambda: list_mqtt_texts(mqtt_client, "ana")[-1] == "third")
+
+        server.close_connection()  # Whoever gets them together gets them in the radio's order.
+        server.events.clear()
+        server.accept_connection()
+        server.wait_for_event(type="b-a-o-tbl")
+        uids = [each.get("uid") for each in server.events if each.get("type").startswith("b-a-o")]
+        assert [each[-3:] for each in uids[:3]] == ["7-1", "7-2", "7-3"]
+
+
 def test_meshtastic_clear_that_waited_spares_a_later_call(tmp_path):
     with (
         LiveMesh(tmp_path) as mesh,

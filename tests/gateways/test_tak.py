@@ -22,7 +22,8 @@ def server(tmp_path):
 
 @pytest.fixture
 def gateway(stub_node, server):
-    with BridgeGateway("tak", stub_node.data_directory, "base", server.url) as gateway:
+    arguments = ("base", server.url, "--forward-direct-messages")
+    with BridgeGateway("tak", stub_node.data_directory, *arguments) as gateway:
         yield gateway
 
 
@@ -139,7 +140,8 @@ def test_gateway_restart_sends_what_it_missed(stub_node, gateway, user):
     user.wait_for_chat(texts[-1])
     user.wait_for_chat('The EMERGENCY call "two trapped" of ana has ended.')
     user.wait_for_chat("The gateway was disconnected")
-    chat_texts = user.list_chat_texts()[1:]
+    call_text = 'EMERGENCY of ana: "two trapped", at 39.41000, -121.02000.'
+    chat_texts = [each for each in user.list_chat_texts() if each != call_text][1:]
     assert [each for each in chat_texts if not each.startswith("The ")] == texts
     assert len(chat_texts) == len(texts) + 2
     user.wait_for_event(lambda event: find_detail(event, "emergency").get("cancel") == "true")

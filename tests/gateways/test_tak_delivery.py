@@ -13,13 +13,15 @@ from cellmesh.client import requests
 from cellmesh.client.model import LateCells
 from cellmesh.errors import InputError
 from cellmesh.gateways.bridge.bridge import open_bridge
-from cellmesh.gateways.bridge.items import Request
+from cellmesh.gateways.bridge.items import Outage, Request
 from cellmesh.gateways.follower import locate_node
 from cellmesh.gateways.presentation import compute_centre
 from cellmesh.gateways.tak import alerts
 from cellmesh.gateways.tak.parsing import get_timestamp, is_map_item, parse_place
+from cellmesh.gateways.tak.replay import ReplayLog
 from cellmesh.scenario.geometry import compute_distance_m
 from tests.support.live_mesh import LiveMesh, wait_until
+from tests.support.open_bugs import check_limit, expect_miss
 from tests.support.scripted_servers import ScriptedTakServer
 from tests.support.servers import BridgeGateway, Taky, find_program, write_certificate
 from tests.support.stub_node import add_emergency, create_place_cell, remove_cells
@@ -59,6 +61,20 @@ def format_marker(name, latitude):
 
 def list_place_names(node):
     return [each.place.name for each in node.list_places()]
+
+
+def list_alert_types(user):
+    """Report, and return the alerts up to the reply to a later request. See `refuse_deletion`."""
+    user.report_position(39.5, -121.5)
+    for _ in range(2):  # The first reply may precede the alerts of its own batch.
+        user.send_gateway_chat(f"delete {(name := secrets.token_hex(4))}")
+        user.wait_for_chat(name)
+    return [each.etype for each in user.events if each.etype.startswith("b-a-o")]
+
+
+def refuse_deletion(request):
+    if isinstance(request, requests.DeletePlace):
+        raise InputError("no such place")
 
 
 def test_user_who_was_briefly_disconnected_gets_what_it_missed(stub_node, taky):
@@ -104,6 +120,34 @@ def test_broadcast_with_a_translated_room_name_passes_taky(stub_node, taky):
         wait_until(lambda: stub_node.sent_messages and "end" in stub_node.sent_messages[-1].text)
     if len(stub_node.sent_messages) == 1:
         raise MessageLostError
+
+
+@pytest.mark.parametrize("report_interval_s", [3, 10, 55])
+@pytest.mark.parametrize("lost_duration_s", [0, 20, 100, 5000])
+def test_user_whose_link_loses_each_replay_gets_a_chat_later(report_interval_s, lost_duration_s):
+    """The user's reports arrive throughout, so none goes stale."""
+    log, item = ReplayLog(), Outage(0, 1)
+    log.record_report("uid", 60, 0)
+    log.take_replay(0)
+    log.record_item(item, None)
+    send_times_s = []
+    for now_s in range(1, 86_400):
+        if now_s % report_interval_s == 0:
+            log.record_report("uid", 60, now_s)
+        if log.take_replay(now_s, now_s >= log.replay_time_s):
+            send_times_s.append(now_s)
+    arrival_time_s = min((each for each in send_times_s if each > lost_duration_s), default=None)
+    assert arrival_time_s and arrival_time_s <= 2 * lost_duration_s + 16
+    assert len(send_times_s) <= 15
+
+
+def test_chat_is_repeated_without_a_report(stub_node, server):
+    with start_gateway(stub_node, server):
+        server.accept_connection()
+        stub_node.deliver_message(1, "#all", "Fall back")
+        server.wait_for_chat("Fall back")
+        server.events.clear()
+        server.wait_for_chat("Fall back")
 
 
 def test_repeat_of_a_refused_alert_is_sent(stub_node, server):
@@ -186,18 +230,6 @@ def test_call_that_ended_during_a_users_absence_alarms_only_that_user(
     def set_call(sequence, text):
         stub_node.set_view(add_emergency(stub_node.views[1], sequence, text, active=bool(text)))
 
-    def list_alert_types(user):
-        """Report, and return the alerts up to the reply to a later request."""
-        user.report_position(39.5, -121.5)
-        for _ in range(2):  # The first reply may precede the alerts of its own batch.
-            user.send_gateway_chat(f"delete {(name := secrets.token_hex(4))}")
-            user.wait_for_chat(name)
-        return [each.etype for each in user.events if each.etype.startswith("b-a-o")]
-
-    def refuse_deletion(request):
-        if isinstance(request, requests.DeletePlace):
-            raise InputError("no such place")
-
     stub_node.handle_request = refuse_deletion
     set_call(1, "last month")
     set_call(2, "")
@@ -222,6 +254,27 @@ def test_call_that_ended_during_a_users_absence_alarms_only_that_user(
             assert (types.count("b-a-o-tbl"), types[-1]) == (1, "b-a-o-can")
             assert "b-a-o-tbl" not in list_alert_types(new_user)
         assert list_alert_types(witness).count("b-a-o-tbl") == alert_count
+
+
+@pytest.mark.parametrize(
+    "sends_receipts",
+    [True, pytest.param(False, marks=expect_miss("nothing shows that such a user was connected"))],
+)
+def test_connected_user_gets_no_alert_after_the_end_of_a_call(stub_node, taky, sends_receipts):
+    stub_node.handle_request = refuse_deletion
+    with start_gateway(stub_node, taky), TakUser(taky, "Eli", sends_receipts) as user:
+        user.wait_for_marker("ana")
+        with TakUser(taky, "Fay", sends_receipts) as absent_user:
+            assert list_alert_types(absent_user) == list_alert_types(user) == []
+        stub_node.set_view(add_emergency(stub_node.views[1], 1, "trapped"))
+        user.wait_for_marker("ana-Alert", "trapped")
+        stub_node.set_view(add_emergency(stub_node.views[1], 2, "", active=False))
+        user.wait_for_chat('"trapped" of ana has ended')
+        with TakUser(taky, "Fay", sends_receipts) as absent_user:
+            assert list_alert_types(absent_user).count("b-a-o-tbl") == 1
+        types = list_alert_types(user)
+    assert types[-1] == "b-a-o-can"
+    check_limit([types[types.index("b-a-o-can") :].count("b-a-o-tbl")], promised=0, tolerated=1)
 
 
 def test_broadcast_with_a_translated_room_name_is_sent(stub_node, server):

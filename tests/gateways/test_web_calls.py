@@ -90,6 +90,19 @@ def test_ended_call_that_arrives_late_stands_below_the_active_one(browser, stub_
         expect(page.locator("#alarm-list span")).to_have_text(["active", "ended"])
 
 
+def test_overtaken_calls_are_marked_and_stand_in_their_radios_order(browser, stub_node):
+    view = stub_node.views[1]
+    for sequence, text in enumerate(("first", "second", "third", ""), 1):
+        view = add_emergency(view, sequence, text, active=bool(text))
+    stub_node.set_view(replace(view, calls=view.calls[2:]))
+    with open_node_page(browser, stub_node.data_directory, "base") as page:
+        expect(page.locator("#alarm-list span")).to_have_text(["third"])
+        stub_node.set_view(view)
+        expect(page.locator("#alarm-list span")).to_have_text(["third", "second", "first"])
+        late_rows = page.locator("#alarm-list li", has_text="late, after a later call")
+        expect(late_rows.locator("span")).to_have_text(["second", "first"])
+
+
 def test_banner_follows_the_position_and_states_its_age(browser, stub_node):
     old_position = Cell(Position(39.41, -121.02), Version(1, 7, 1), 3000)
     view = add_emergency(replace(stub_node.views[1], position=old_position), 3, "help")

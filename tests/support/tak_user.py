@@ -27,7 +27,8 @@ def format_event(uid, event_type, detail, position=(0, 0), how="h-g-i-g-o"):
 
 
 class TakUser:
-    def __init__(self, server, callsign="Dana"):
+    def __init__(self, server, callsign="Dana", sends_receipts=False):
+        self._sends_receipts = sends_receipts
         self.callsign = callsign
         self.uid = f"ANDROID-{callsign}"
         self.events = []
@@ -126,9 +127,21 @@ class TakUser:
         with contextlib.suppress(OSError):
             while data := self._socket.recv(65536):
                 parser.feed(data)
+                events = [Event.from_elm(each) for _, each in parser.read_events()]
+                for event in events if self._sends_receipts else ():
+                    self._send_receipt(find_detail(event, "__chat"))
                 with self._condition:
-                    self.events += [Event.from_elm(each) for _, each in parser.read_events()]
+                    self.events += events
                     self._condition.notify_all()
+
+    def _send_receipt(self, chat):
+        """ATAK confirms a chat only if it is addressed to its user alone."""
+        if chat.get("id") == self.uid:
+            detail = (
+                f'<__chatreceipt messageId="{chat["messageId"]}"/>{self._link}'
+                f"<marti><dest callsign={quoteattr(chat['senderCallsign'])}/></marti>"
+            )
+            self.send_text(format_event(chat["messageId"], "b-t-f-d", detail, how="m-g"))
 
 
 def find_detail(event, path):

@@ -22,6 +22,13 @@ TIME = click.DateTime(["%Y-%m-%d", "%Y-%m-%d %H:%M", "%Y-%m-%dT%H:%M:%S", "%Y-%m
 SIGNAL_POLL_INTERVAL_S = 0.5  # A signal that another thread receives wakes no wait.
 PORT_HELP = "0 selects a free port."
 
+direct_messages_option = click.option(
+    "--forward-direct-messages",
+    "forwards_direct_messages",
+    is_flag=True,
+    help="Let all users of the server read the texts of the node's direct messages.",
+)
+
 
 @click.group()
 def gateway_command() -> None:
@@ -128,8 +135,14 @@ def serve_web(
     metavar="CALLSIGN",
     help="Write this TAK user's position as the node's.",
 )
+@direct_messages_option
 def serve_tak(
-    data_directory: Path, node_name: str, url_text: str, channel: str, position_callsign: str | None
+    data_directory: Path,
+    node_name: str,
+    url_text: str,
+    channel: str,
+    position_callsign: str | None,
+    forwards_direct_messages: bool,
 ) -> None:
     """Connect a node to a TAK server.
 
@@ -143,7 +156,10 @@ def serve_tak(
     if not channel.startswith("#"):
         raise InputError(f"--channel {channel!r} must start with '#'")
     locator = locate_node(data_directory, node_name)
-    with contextlib.suppress(KeyboardInterrupt), open_bridge(locator, "tak") as bridge:
+    with (
+        contextlib.suppress(KeyboardInterrupt),
+        open_bridge(locator, "tak", forwards_direct_messages) as bridge,
+    ):
         click.echo(f"Connecting to {url}")
         _run_until_terminated(serve_server(bridge, url, channel, position_callsign or None))
 
@@ -162,8 +178,14 @@ def serve_tak(
     "--password", envvar="CELLMESH_MQTT_PASSWORD", show_envvar=True, help="The password of USER."
 )
 @click.option("--prefix", help="The first levels of every topic.  [default: cellmesh/NODE]")
+@direct_messages_option
 def serve_mqtt(
-    data_directory: Path, node_name: str, url_text: str, password: str | None, prefix: str | None
+    data_directory: Path,
+    node_name: str,
+    url_text: str,
+    password: str | None,
+    prefix: str | None,
+    forwards_direct_messages: bool,
 ) -> None:
     """Connect a node to an MQTT broker.
 
@@ -175,7 +197,10 @@ def serve_mqtt(
 
     locator = locate_node(data_directory, node_name)
     settings = create_settings(locator, url_text, password, prefix)
-    with contextlib.suppress(KeyboardInterrupt), open_bridge(locator, "mqtt") as bridge:
+    with (
+        contextlib.suppress(KeyboardInterrupt),
+        open_bridge(locator, "mqtt", forwards_direct_messages) as bridge,
+    ):
         click.echo(f"Publishing {settings.prefix}/# to {settings.url}")
         _run_in_thread(lambda: serve_broker(bridge, settings))
 

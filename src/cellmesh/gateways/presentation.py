@@ -3,9 +3,10 @@
 import math
 import re
 import time
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from itertools import takewhile
 from statistics import fmean
+from typing import Protocol, TypeVar
 
 from cellmesh.client.model import (
     Cell,
@@ -23,6 +24,21 @@ CONTROL_CHARACTER_PATTERN = re.compile("[\x00-\x1f\x7f-\x9f\ufffe\uffff]")
 MIN_REPORTED_DELAY_S = 60
 NOTICE_PREFIX = "[cellmesh]"
 ELLIPSIS = "\N{HORIZONTAL ELLIPSIS}"
+LATE_CALL_TEXT = "It arrived late, after a later call of that radio."
+
+
+class CallRecord(Protocol):
+    @property
+    def address(self) -> int | None: ...
+
+    @property
+    def call_id(self) -> str | None: ...
+
+    @property
+    def next_call_id(self) -> str | None: ...
+
+
+CallRecordT = TypeVar("CallRecordT", bound=CallRecord)
 
 
 def replace_control_characters(text: str) -> str:
@@ -93,6 +109,31 @@ def list_omitted_call_ids(view: NodeView, known_ids: Iterable[str]) -> list[str]
         return []
     listed_ids = {call.call_id for call in view.calls}
     return list(takewhile(lambda call_id: call_id not in listed_ids, known_ids))
+
+
+def map_late_calls(view: NodeView, known_ids: Container[str]) -> dict[str, str]:
+    """Return, for each new and ended call that precedes one of `known_ids`, the first such ID.
+
+    A radio's present call never waits for the log of its earlier ones, so it can overtake them.
+    """
+    next_ids, next_id = {}, None
+    for call in reversed(view.calls):
+        if call.call_id in known_ids:
+            next_id = call.call_id
+        elif next_id and not call.active:
+            next_ids[call.call_id] = next_id
+    return next_ids
+
+
+def sort_calls(records: Iterable[CallRecordT]) -> list[CallRecordT]:
+    """Keep the order of `records`, but put each late call before the one that overtook it."""
+    result: list[CallRecordT] = []
+    for record in records:
+        key = (record.address, record.next_call_id)
+        candidates = enumerate(result if record.next_call_id else ())
+        indexes = (index for index, each in candidates if (each.address, each.call_id) == key)
+        result.insert(next(indexes, len(result)), record)
+    return result
 
 
 def describe_gap(gap: InboxGap) -> str:

@@ -18,12 +18,25 @@ def is_temporary_refusal(error: RequestRefusedError) -> bool:
     return str(error).startswith(TEMPORARY_REFUSAL_TEXTS)
 
 
-def execute_request(node: NodeClient, info: NodeInfo, request: Request) -> Request:
+def prepare_attempt(info: NodeInfo, request: Request) -> Request:
+    """Store the result before `execute_request`: a lost disk takes its idempotency keys along."""
+    if not isinstance(request.action, Message):
+        return request
+    is_same_disk = request.inbox_id in (None, info.inbox_id)
+    is_rolled_back = request.boot_id not in (None, *info.boot_ids)
+    return replace(
+        request,
+        inbox_id=info.inbox_id,
+        boot_id=info.boot_ids[-1] if info.boot_ids else None,
+        may_be_repeat=request.may_be_repeat or is_rolled_back or not is_same_disk,
+    )
+
+
+def execute_request(node: NodeClient, request: Request) -> Request:
     """Return `request` in its new state, or raise `RequestRefusedError`."""
     match action := request.action:
         case Message():
-            message = _send_request(node, request, action)
-            return _apply_state(replace(request, inbox_id=info.inbox_id), message)
+            return _apply_state(request, _send_request(node, request, action))
         case PlaceWrite():
             write = node.set_place(action.name, action.points, None, action.note, action.place_id)
         case _:
@@ -49,7 +62,7 @@ def follow_request(node: NodeClient, info: NodeInfo, request: Request) -> Reques
             return replace(request, is_finished=True)
     if _is_record_evicted(node, info, request):  # The ring keeps a message while it is pending.
         return replace(request, state="acknowledged", is_finished=True)
-    return replace(request, state="queued", message_id=None)
+    return replace(request, state="queued", message_id=None, may_be_repeat=True)
 
 
 def _is_record_evicted(node: NodeClient, info: NodeInfo, request: Request) -> bool:
@@ -78,7 +91,7 @@ def _is_place_replaced(own_view: NodeView, write: CellWrite) -> bool:
 
 def _send_request(node: NodeClient, request: Request, message: Message) -> SentMessage:
     delay_s = 0 if request.queued_at is None else time.time() - request.queued_at
-    text, notice = add_delay_label(message.text, delay_s)
+    text, notice = add_delay_label(message.text, delay_s, request.may_be_repeat)
     if notice and not _find_message(node, request.request_id):
         _send_message(node, Message(message.recipient, notice), f"{request.request_id}/delay")
     return _send_message(node, replace(message, text=text), request.request_id)

@@ -26,14 +26,18 @@ PING_INTERVAL_S = 15
 
 
 class Bridge:
-    def __init__(self, locator: NodeLocator, kind: str) -> None:
+    def __init__(
+        self, locator: NodeLocator, kind: str, forwards_direct_messages: bool = False
+    ) -> None:
         self.locator = locator
         store = BridgeStore(locator.get_state_path(kind, "sqlite"), locator.is_mesh_present)
         self.feed = Feed(store)
-        self.writer = NodeWriter(locator, self.feed)
+        self.writer = NodeWriter(locator, self.feed, self.save_state)
         place_path = locator.get_state_path(f"{kind}-places", "json")
         self._place_log = PlaceLog(place_path, locator.is_mesh_present)
-        self.reader = NodeReader(locator, self.feed, self._place_log, self.writer.wake)
+        self.reader = NodeReader(
+            locator, self.feed, self._place_log, self.writer.wake, forwards_direct_messages
+        )
         self.reader.update_markers()
         self._disk_log = OutageLog("the disk")
 
@@ -59,9 +63,13 @@ class Bridge:
 
         Only what the client can have seen is dismissed: `call_id` or `version`, or by default what
         the server has confirmed. Raise `InputError` if there is none, or its owner is in contact.
+        A `name` of the form "RADIO CALL_ID" gives the `call_id`.
         """
-        lookup_key = get_lookup_key(name)
         with self.feed.lock:
+            for alert in self.feed.list_items(Alert) if call_id is None else ():
+                if alert.call_id and get_lookup_key(name) == get_lookup_key(_format_call(alert)):
+                    name, call_id = alert.name, alert.call_id
+            lookup_key = get_lookup_key(name)
             items: list[Alert | Marker] = [
                 each
                 for each in self.feed.list_items(Alert)
@@ -85,6 +93,8 @@ class Bridge:
                 items = [each for each in items if each.version == version]
             else:
                 items = [each for each in items if self.feed.is_shown(each)]
+                if alerts:
+                    items = [*self._select_first_call([x for x in alerts if x in items])]
             named_items = [
                 each for each in items if not (isinstance(each, Alert) and each.is_in_contact)
             ]
@@ -97,12 +107,32 @@ class Bridge:
                     self._place_log.dismiss_place(*item.logged.key, item.version)
         self.reader.update_markers()
 
+    def _select_first_call(self, alerts: list[Alert]) -> list[Alert]:
+        """Return those of one radio's `alerts` that a request without a `call_id` must mean.
+
+        The request may have waited in its client since any earlier call of that radio.
+        """
+        if not alerts:
+            return []
+        first = next(each for each in self.feed.list_items(Alert) if each.name == alerts[0].name)
+        later_alerts = [each for each in alerts if each.is_active and each != first]
+        if later_alerts and not (first in alerts and first.is_active):
+            choices = " or ".join(f"{_format_call(x)!r} for {x.text!r}" for x in later_alerts)
+            raise InputError(f"{first.name} has made several calls, so dismiss {choices}")
+        return [each for each in alerts if each not in later_alerts]
+
+
+def _format_call(alert: Alert) -> str:
+    return f"{alert.name} {alert.call_id}"
+
 
 @contextlib.contextmanager
-def open_bridge(locator: NodeLocator, kind: str) -> Iterator[Bridge]:
+def open_bridge(
+    locator: NodeLocator, kind: str, forwards_direct_messages: bool = False
+) -> Iterator[Bridge]:
     """Raise `InputError` if the node already has a gateway of this `kind`."""
     with lock_gateway(locator, kind), contextlib.ExitStack() as stack:
-        bridge = Bridge(locator, kind)
+        bridge = Bridge(locator, kind, forwards_direct_messages)
         stack.callback(bridge.save_state)
         stack.callback(bridge.reader.stop)
         bridge.reader.start()

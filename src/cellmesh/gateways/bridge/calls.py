@@ -11,7 +11,7 @@ from cellmesh.client.model import Call, Cell, NodeView, Position
 from cellmesh.client.places import get_version_order
 from cellmesh.gateways.bridge.feed import Feed
 from cellmesh.gateways.bridge.items import Alert
-from cellmesh.gateways.presentation import get_emergency_cell, list_omitted_call_ids
+from cellmesh.gateways.presentation import get_emergency_cell, list_omitted_call_ids, map_late_calls
 
 MAX_CALL_COUNT = 40  # For each radio. It is over twice what a node lists.
 
@@ -34,8 +34,11 @@ class CallTracker:
         with self._feed.lock:
             alerts = self._get_alerts(view.address)
             omitted_ids = list_omitted_call_ids(view, alerts)
+            next_ids = map_late_calls(view, alerts)
             for call in view.calls:
                 alert = _update_alert(alerts.pop(call.call_id, None), view, call, position)
+                if call.call_id in next_ids:
+                    alert = replace(alert, next_call_id=next_ids[call.call_id])
                 cell = get_emergency_cell(view)
                 if cell and cell.value.call_id == call.call_id and cell.value.active:
                     written_at = alert.written_at or get_write_time(cell)

@@ -19,6 +19,7 @@ from cellmesh.gateways.bridge.items import (
     Shown,
 )
 from cellmesh.gateways.bridge.store import BridgeStore
+from cellmesh.gateways.presentation import sort_calls
 
 # Of forwarded inbox entries, and of finished requests. It is below mosquitto's default queue of
 # 1,000 messages, so a new subscriber gets all of them.
@@ -131,7 +132,8 @@ class Feed:
             if include_unchanged:
                 tables = (table for kind, table in self._items.items() if issubclass(kind, Item))
                 items = {k: cast(Item, v) for table in tables for k, v in table.items()} | items
-        return sorted(items.values(), key=lambda item: not isinstance(item, Alert))
+        alerts = sort_calls(item for item in items.values() if isinstance(item, Alert))
+        return [*alerts, *(item for item in items.values() if not isinstance(item, Alert))]
 
     def confirm_items(self, items: list[Item]) -> None:
         """Record that the server has `items`, and evict what exceeds the history."""

@@ -58,6 +58,7 @@ class Alert(Struct, frozen=True, tag="alert"):
     ended_at: float | None = None  # When the gateway learned of the end.
     is_replaced: bool = False  # Its owner had another active call then.
     is_converted: bool = False  # From format 1, which has one alert for each radio.
+    next_call_id: str | None = None  # Of the later call that arrived before this one, if any.
 
     @property
     def key(self) -> str:
@@ -223,7 +224,9 @@ class Request(Struct, frozen=True, tag="request"):
     sequence: int = 0  # The order of arrival. Equal ones have the order of the store.
     queued_at: float | None = None  # The earliest Unix time at which the client made it, if known.
     received_at: float | None = None
-    inbox_id: str | None = None  # Of the disk on which the node has stored the message.
+    inbox_id: str | None = None  # Of the disk on which the node may have stored the message.
+    boot_id: str | None = None  # Of the node, at the last attempt.
+    may_be_repeat: bool = False  # A disk that is lost may have sent the message.
     write: CellWrite | None = None  # Of a place, at its last execution.
 
     @property

@@ -13,6 +13,7 @@ from cellmesh.client.model import (
     CellName,
     Change,
     InboxGap,
+    InboxItem,
     InboxMessage,
     LateCells,
     NodeInfo,
@@ -24,10 +25,14 @@ from cellmesh.gateways.bridge.items import DatedCell, Entry, Marker, NodeStatus,
 from cellmesh.gateways.bridge.outage_log import OutageLog
 from cellmesh.gateways.follower import InboxPosition, NodeFollower, NodeLocator
 from cellmesh.gateways.place_log import PlaceLog
-from cellmesh.gateways.presentation import convert_age_to_timestamp
+from cellmesh.gateways.presentation import NOTICE_PREFIX, convert_age_to_timestamp
 from cellmesh.scenario.names import get_lookup_key
 
 RADIO_CELL_NAMES: tuple[CellName, ...] = ("display_name", "position", "telemetry", "status")
+WITHHELD_TEXT = (
+    f"{NOTICE_PREFIX} The text of this direct message is only in the node's inbox, "
+    "because the gateway runs without --forward-direct-messages."
+)
 
 
 class NodeReader(NodeFollower):
@@ -37,6 +42,7 @@ class NodeReader(NodeFollower):
         feed: Feed,
         place_log: PlaceLog,
         handle_write: Callable[[], None],
+        forwards_direct_messages: bool,
     ) -> None:
         """`handle_write` is called whenever the state of one of the node's writes may differ."""
         super().__init__(locator, ("nodes", "inbox", "writes"))
@@ -44,6 +50,7 @@ class NodeReader(NodeFollower):
         self._place_log = place_log
         self._place_revision = -1
         self._handle_write = handle_write
+        self._forwards_direct_messages = forwards_direct_messages
         self._speed = 1.0
         self._call_tracker = CallTracker(feed)
         self._listed_keys: frozenset[str] = frozenset()  # The recipients in the last list.
@@ -64,7 +71,7 @@ class NodeReader(NodeFollower):
 
     def handle_change(self, node: NodeClient, change: Change) -> None:
         if isinstance(change, InboxMessage | InboxGap):
-            self._feed.add_entries([Entry(change)])
+            self._feed.add_entries([self._create_entry(change)])
         elif isinstance(change, NodeView):  # The last timer may have read a newer view.
             request_time_s = time.monotonic()
             self._update_radio(node.get_node(change.name), request_time_s)
@@ -106,12 +113,18 @@ class NodeReader(NodeFollower):
     def _resume_subscription(self, node: NodeClient, info: NodeInfo) -> Subscription:
         """Read the whole inbox at once: only then can the feed tell which entries are history."""
         if items := node.read_inbox():
-            self._feed.add_entries([Entry(item) for item in items])
+            self._feed.add_entries([self._create_entry(item) for item in items])
             last_item = items[-1]
             self.inbox_position = InboxPosition(
                 info.inbox_id, last_item.cursor, last_item.received_at
             )
         return super()._resume_subscription(node, info)
+
+    def _create_entry(self, item: InboxItem) -> Entry:
+        """All users of the server read it. A direct message's flags and position are no secret."""
+        if isinstance(item, InboxGap) or item.recipient.startswith("#"):
+            return Entry(item)
+        return Entry(item if self._forwards_direct_messages else replace(item, text=WITHHELD_TEXT))
 
     def _update_recipients(self, views: list[NodeView]) -> None:
         """A name that vanishes between two connections may only have been lost with a disk."""

@@ -4,6 +4,7 @@ import contextlib
 import logging
 import threading
 import time
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -13,6 +14,7 @@ from cellmesh.gateways.bridge.actions import (
     execute_request,
     follow_request,
     is_temporary_refusal,
+    prepare_attempt,
 )
 from cellmesh.gateways.bridge.feed import Feed
 from cellmesh.gateways.bridge.items import Marker, Message, PlaceDeletion, Request
@@ -28,9 +30,10 @@ logger = logging.getLogger(__name__)
 
 
 class NodeWriter:
-    def __init__(self, locator: NodeLocator, feed: Feed) -> None:
+    def __init__(self, locator: NodeLocator, feed: Feed, save_state: Callable[[], object]) -> None:
         self._locator = locator
         self._feed = feed
+        self._save_state = save_state
         self._wake_event = threading.Event()
         self._position: Position | None = None
 
@@ -94,8 +97,11 @@ class NodeWriter:
         for request in _sort_requests(queued_requests):
             if any(_is_ordered_pair(each, request) for each in waiting_requests):
                 continue
+            if (attempt := prepare_attempt(info, request)) != request:
+                self._feed.set_item(request := attempt)
+                self._save_state()
             try:
-                self._feed.set_item(execute_request(node, info, request))
+                self._feed.set_item(execute_request(node, request))
             except RequestRefusedError as error:
                 if is_temporary_refusal(error):  # No author may take the room that appears next.
                     waiting_requests.append(replace(request, reply_to=()))

@@ -6,7 +6,13 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from cellmesh.client.model import Call, NodeView
-from cellmesh.gateways.presentation import NOTICE_PREFIX, format_position, list_omitted_call_ids
+from cellmesh.gateways.presentation import (
+    LATE_CALL_TEXT,
+    NOTICE_PREFIX,
+    format_position,
+    list_omitted_call_ids,
+    map_late_calls,
+)
 
 
 class CallNotice(NamedTuple):
@@ -44,6 +50,14 @@ class CallReporter:
             calls.append(Call(call.call_id, call.text, call.active and not has_ended))
         current_calls = reported | {call.call_id: call for call in calls}
         has_active_call = any(call.active for call in current_calls.values())
+        read_ids = {
+            call.call_id
+            for call in view.calls
+            if not read_keys.isdisjoint(
+                get_call_key(view.address, call.call_id, each) for each in (True, False)
+            )
+        }
+        late_ids = map_late_calls(view, read_ids | reported.keys())
         for call in calls:
             earlier = reported.get(call.call_id)
             if earlier and earlier.active == call.active:
@@ -55,6 +69,7 @@ class CallReporter:
             # A client drops a repeated key, so the alert and the end are always two notices.
             if not (was_reported or is_earlier):
                 text = _describe_call(view, call, False, has_active_call)
+                text += f" {LATE_CALL_TEXT}" if call.call_id in late_ids else ""
                 yield CallNotice(alert_key, f"{NOTICE_PREFIX} {text}", True, False)
                 was_reported = True
             if not call.active:

@@ -24,6 +24,7 @@ def encode_item(item: Item) -> dict[str, bytes]:
             }
         case Alert():
             call = {"call_id": item.call_id, "text": item.text, "active": item.is_set}
+            call |= _describe_order(item)
             payload = _encode_value(None if item.is_set and item.is_dismissed else call)
             topic = _get_node_topic(item.name, f"calls/{item.call_id}")
             return {topic: payload} if item.call_id else {}
@@ -54,8 +55,13 @@ def encode_emergency(node_name: str, alert: Alert | None) -> tuple[str, bytes]:
         "is_last_known": alert.is_last_known,
         # The position's own topic is clear then.
         "last_position": alert.position if alert.is_last_known else None,
+        **_describe_order(alert),
     }
     return _get_node_topic(node_name, "emergency"), _encode_value(cell)
+
+
+def _describe_order(alert: Alert) -> dict[str, str]:
+    return {"next_call_id": alert.next_call_id} if alert.next_call_id else {}
 
 
 def _get_node_topic(node_name: str, level: str) -> str:

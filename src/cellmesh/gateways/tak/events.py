@@ -26,6 +26,7 @@ from cellmesh.gateways.bridge.items import (
 )
 from cellmesh.gateways.follower import NodeLocator
 from cellmesh.gateways.presentation import (
+    LATE_CALL_TEXT,
     compute_centre,
     describe_delay,
     describe_gap,
@@ -40,6 +41,7 @@ BROADCAST_ROOM = "All Chat Rooms"
 UNIT_TYPE = "a-f-G-U-C"
 TYPES_BY_KIND = {"vehicle": "a-f-G-E-V-C", "repeater": "a-f-G-I"}
 CHAT_TYPE = "b-t-f"
+DELIVERY_RECEIPT_TYPE = "b-t-f-d"  # Its UID is the ID of a direct chat.
 ALERT_TYPE = "b-a-o-tbl"
 CANCEL_TYPE = "b-a-o-can"
 POINT_TYPE = "b-m-p-s-m"
@@ -127,6 +129,7 @@ class EventEncoder:
             quote = f' "{alert.text}"' if alert.text else ""
             text = f"The EMERGENCY call{quote} of {alert.name} has ended"
             text += ", and it has made another." if alert.is_replaced else "."
+            text += f" {LATE_CALL_TEXT}" if alert.next_call_id else ""
             events.append(self._encode_chat(f"{uid}/end", text, sent_at=alert.ended_at))
         return b"".join(events)
 
@@ -135,6 +138,16 @@ class EventEncoder:
         uid, routing = self._get_alert_uid(alert), _create_routing(callsign)
         cancellation = b"" if alert.is_active else _encode_cancellation(alert, uid, routing)
         return self._encode_call(alert, uid, routing) + cancellation
+
+    def encode_call_chat(self, key: str, alert: Alert, user: tuple[str, str]) -> bytes:
+        text = f"EMERGENCY of {alert.name}" + (f': "{alert.text}"' if alert.text else "")
+        text += f", at {format_position(alert.position)}." if alert.position else "."
+        text += "" if alert.is_set else " It has ended."
+        text += f" {LATE_CALL_TEXT}" if alert.next_call_id else ""
+        return self.encode_notice(key, text, user)
+
+    def compute_message_id(self, key: str) -> str:
+        return compute_identifier(self._locator.mesh_id, key)
 
     def _get_alert_uid(self, alert: Alert) -> str:
         suffix = "" if alert.is_converted else f"-{alert.call_id}"
@@ -147,6 +160,7 @@ class EventEncoder:
             " The radio is not in contact." if alert.is_set and not alert.is_in_contact else ""
         )
         remarks += "" if alert.is_set else " It has ended."
+        remarks += f" {LATE_CALL_TEXT}" if alert.next_call_id else ""
         remarks += "" if alert.position else " Its position is unknown."
         return _encode_event(
             uid,
@@ -287,7 +301,7 @@ class EventEncoder:
     ) -> bytes:
         sender_uid, sender_callsign = sender or (self.gateway_uid, self._locator.node_name)
         room_id, room_name = recipient
-        message_id = compute_identifier(self._locator.mesh_id, key)
+        message_id = self.compute_message_id(key)
         chat = _create_element(
             "__chat",
             parent="RootContactGroup",

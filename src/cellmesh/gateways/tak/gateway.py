@@ -22,7 +22,12 @@ from cellmesh.gateways.bridge.items import (
 )
 from cellmesh.gateways.bridge.outage_log import OutageLog
 from cellmesh.gateways.tak.connection import TakConnection, open_connection
-from cellmesh.gateways.tak.events import REFRESH_INTERVAL_S, UID_PREFIX, EventEncoder
+from cellmesh.gateways.tak.events import (
+    DELIVERY_RECEIPT_TYPE,
+    REFRESH_INTERVAL_S,
+    UID_PREFIX,
+    EventEncoder,
+)
 from cellmesh.gateways.tak.markers import ServerMarkers
 from cellmesh.gateways.tak.missed_alerts import MissedAlerts
 from cellmesh.gateways.tak.parsing import get_detail, get_timestamp, is_map_item, is_user_report
@@ -96,6 +101,8 @@ class TakSession:
             is_due = self._missed_alerts.record_report(uid, callsign, self._receiver.is_live)
             if is_due or self._replay_log.replay_time_s < math.inf:
                 self._wake_event.set()
+        elif event.get("type") == DELIVERY_RECEIPT_TYPE:
+            self._missed_alerts.record_receipt(uid)
         elif is_map_item(event):
             self._markers.record_event(event)
         if self._receiver.is_live:
@@ -142,9 +149,9 @@ class TakSession:
         due_items = [item for item in items if self._record_item(item)]
         now_s = time.monotonic()
         has_entry = any(isinstance(item, Entry) for item in due_items)  # It must not overtake.
-        if has_entry or now_s >= self._replay_log.replay_time_s:
-            replayed_items = self._replay_log.take_replay(now_s)
-            due_items = list({each.key: each for each in replayed_items + due_items}.values())
+        is_replay = has_entry or now_s >= self._replay_log.replay_time_s
+        replayed_items = self._replay_log.take_replay(now_s, is_replay)
+        due_items = list({each.key: each for each in replayed_items + due_items}.values())
         return sorted(due_items, key=lambda item: not isinstance(item, Alert))
 
     def _record_item(self, item: Item) -> bool:
@@ -183,7 +190,11 @@ class TakSession:
             case Marker():
                 return self._markers.encode_marker(item)
             case Alert():
-                return self._encoder.encode_alert(item, is_new=not self._feed.is_shown(item))
+                is_new = not self._feed.is_shown(item)
+                events = self._encoder.encode_alert(item, is_new)
+                if is_new and not item.is_converted:
+                    events += self._missed_alerts.encode_receipt_requests(item)
+                return events
             case Entry():
                 return self._encoder.encode_entry(item)
             case Request():

@@ -1,10 +1,13 @@
 """Sends each call for help to each user once more, when a report proves the user's connection.
 
 A replay has only the last state of a call, which is no alert once the call has ended.
+An alert has no receipt, but a direct chat has. So one follows each new alert, and a user whose
+client confirms it does not get that alert again.
 """
 
 from cellmesh.gateways.bridge.feed import Feed
 from cellmesh.gateways.bridge.items import Alert, NodeStatus, UserAlerts
+from cellmesh.gateways.presentation import sort_calls
 from cellmesh.gateways.tak.events import EventEncoder
 
 
@@ -15,9 +18,29 @@ class MissedAlerts:
         self._feed = feed
         self._encoder = encoder
         self._callsigns: dict[str, str | None] = {}  # By UID. None for a report that was stored.
+        self._known_callsigns: dict[str, str] = {}  # By UID, of all users who have reported.
+        # By UID, and by the chat's message ID: the key of the alert that its receipt proves.
+        self._awaited_receipts: dict[str, dict[str, str]] = {}
+
+    def encode_receipt_requests(self, alert: Alert) -> bytes:
+        """Send the result just after the first broadcast of `alert`."""
+        events = []
+        for uid, callsign in self._known_callsigns.items():
+            key = f"{alert.key}/{uid}"
+            message_id = self._encoder.compute_message_id(key)
+            self._awaited_receipts.setdefault(uid, {})[message_id] = alert.key
+            events.append(self._encoder.encode_call_chat(key, alert, (uid, callsign)))
+        return b"".join(events)
+
+    def record_receipt(self, message_id: str) -> None:
+        for uid, alert_keys in self._awaited_receipts.items():
+            if (key := alert_keys.pop(message_id, None)) and (record := self._get_record(uid)):
+                self._feed.set_record(UserAlerts(uid, record.alert_keys | {key}))
 
     def record_report(self, uid: str, callsign: str, is_live: bool) -> bool:
         """Return whether `take_events` has work for it."""
+        if uid and callsign:
+            self._known_callsigns[uid] = callsign
         record = self._get_record(uid)
         if record and (not is_live or record.alert_keys >= self._get_alerts().keys()):
             return False
@@ -49,4 +72,4 @@ class MissedAlerts:
         return self._feed.get_item(UserAlerts, UserAlerts(uid, frozenset()).key)
 
     def _get_alerts(self) -> dict[str, Alert]:
-        return {each.key: each for each in self._feed.list_items(Alert)}
+        return {each.key: each for each in sort_calls(self._feed.list_items(Alert))}

@@ -2,7 +2,8 @@
 
 A server tells nobody of a user's connections, and a broadcast has no receipt. A user's report of
 its position proves only that it is connected now. So each change is repeated after the next
-`REPEAT_COUNT` reports of each user. Clients keep one chat for each message ID.
+`REPEAT_COUNT` reports of each user. Since the link may lose those too, it is also repeated
+without end, at intervals that double. Clients keep one chat for each message ID.
 """
 
 import math
@@ -14,6 +15,25 @@ from cellmesh.gateways.bridge.items import Item
 REPEAT_COUNT = 2  # The connection may end again before the first repeat arrives.
 MIN_REPLAY_INTERVAL_S = 5  # One replay serves all users who have reported in this time.
 MIN_USER_LIFETIME_S = 60
+FIRST_BACKOFF_INTERVAL_S = 15
+
+
+@dataclass(slots=True)
+class _Change:
+    index: int
+    state: object
+    item: Item
+    start_time_s: float | None = None  # Of the first `take_replay` that saw it.
+    backoff_age_s: float = FIRST_BACKOFF_INTERVAL_S  # At its next repeat.
+
+    def advance_backoff(self, now_s: float) -> bool:
+        """Return whether a repeat is due."""
+        if self.start_time_s is None:
+            self.start_time_s = now_s
+        age_s = now_s - self.start_time_s
+        if is_due := age_s >= self.backoff_age_s:
+            self.backoff_age_s = 2 * age_s
+        return is_due
 
 
 @dataclass(slots=True)
@@ -26,7 +46,7 @@ class ReplayLog:
     """Serves one connection. Each `now_s` is from `time.monotonic`."""
 
     def __init__(self) -> None:
-        self._changes: dict[str, tuple[int, object, Item]] = {}  # Index, state, item; by key.
+        self._changes: dict[str, _Change] = {}  # By key.
         self._next_index = 0
         self._users: dict[str, _User] = {}  # By UID.
         self._reported_uids: set[str] = set()  # Since the last replay.
@@ -51,11 +71,11 @@ class ReplayLog:
 
     def record_item(self, item: Item, state: object) -> bool:
         """Return whether `state` differs from the last one of the item's key."""
-        if (change := self._changes.get(item.key)) and change[1] == state:
-            self._changes[item.key] = (change[0], state, item)
+        if (change := self._changes.get(item.key)) and change.state == state:
+            change.item = item
             return False
         self.remove_key(item.key)
-        self._changes[item.key] = (self._next_index, state, item)
+        self._changes[item.key] = _Change(self._next_index, state, item)
         self._next_index += 1
         return True
 
@@ -67,14 +87,20 @@ class ReplayLog:
         self._reported_uids = set(self._users)
         self._min_replay_time_s = -math.inf
 
-    def take_replay(self, now_s: float) -> list[Item]:
-        """Return, oldest first, what the users who have reported may lack."""
+    def take_replay(self, now_s: float, serves_reports: bool = True) -> list[Item]:
+        """Return, oldest first, what any user may lack. Call it at least at each ping."""
+        start_index = self._take_reports(now_s) if serves_reports else self._next_index
+        changes = self._changes.values()
+        return [x.item for x in changes if x.advance_backoff(now_s) or x.index >= start_index]
+
+    def _take_reports(self, now_s: float) -> int:
+        """Return the index of the first change that the users who have reported may lack."""
         users = [self._users[uid] for uid in self._reported_uids]
         if not users:
-            return []
+            return self._next_index
         start_index = min(user.replay_indexes[0] for user in users)
         for user in users:
             user.replay_indexes.append(self._next_index)
         self._reported_uids.clear()
         self._min_replay_time_s = now_s + MIN_REPLAY_INTERVAL_S
-        return [item for index, _, item in self._changes.values() if index >= start_index]
+        return start_index

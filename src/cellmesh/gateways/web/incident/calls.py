@@ -8,7 +8,7 @@ from collections import defaultdict
 from msgspec.structs import replace
 
 from cellmesh.client.model import Call, NodeView
-from cellmesh.gateways.presentation import get_emergency_cell
+from cellmesh.gateways.presentation import get_emergency_cell, map_late_calls
 from cellmesh.gateways.web.incident.event_index import EventIndex
 from cellmesh.gateways.web.incident.records import Event, get_order
 from cellmesh.gateways.web.radio_record import Sighting
@@ -28,8 +28,9 @@ class CallRecorder:
         self, view: NodeView, sighting: Sighting, written_at: float | None, is_polled: bool
     ) -> None:
         """`written_at` is that of the emergency cell. `sighting` includes `view`."""
+        next_ids = map_late_calls(view, self._keys.get(view.address, ()))
         for call in view.calls:
-            self._record_call(view, call, sighting, written_at)
+            self._record_call(view, call, sighting, written_at, next_ids.get(call.call_id))
         if not (is_polled and view.address in self._keys):
             return
         call_ids = {call.call_id for call in view.calls}
@@ -46,7 +47,12 @@ class CallRecorder:
                 self.listed_keys.discard(key)
 
     def _record_call(
-        self, view: NodeView, call: Call, sighting: Sighting, written_at: float | None
+        self,
+        view: NodeView,
+        call: Call,
+        sighting: Sighting,
+        written_at: float | None,
+        next_call_id: str | None,
     ) -> None:
         """An ended call stays so, although a node that has lost its disk may list it as active."""
         now, keys = time.time(), self._keys[view.address]
@@ -56,6 +62,7 @@ class CallRecorder:
             address=view.address,
             call_id=call.call_id,
             fix_at=sighting.get_exact_fix_time(),
+            next_call_id=next_call_id,
         )
         event = self._index.events.get(keys.get(call.call_id, ""), new_event)
         # A large mesh may need many minutes more to vouch for the cells of a radio that is back.

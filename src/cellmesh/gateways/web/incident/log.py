@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from cellmesh.client.model import Cell, CellState, InboxMessage, LateCells, NodeView, Version
 from cellmesh.errors import InputError
 from cellmesh.gateways.place_log import LoggedPlace
-from cellmesh.gateways.presentation import compute_centre, get_emergency_cell
+from cellmesh.gateways.presentation import compute_centre, get_emergency_cell, sort_calls
 from cellmesh.gateways.web.incident.calls import CallRecorder
 from cellmesh.gateways.web.incident.contacts import ContactRecorder
 from cellmesh.gateways.web.incident.event_index import EventIndex
@@ -85,7 +85,7 @@ class IncidentLog:
             if revision == known_revision:
                 return None
             events = list(itertools.islice(reversed(index.events.values()), RECENT_EVENT_COUNT))
-            alarms, event_count = list(index.open_alarms.values()), len(index.events)
+            alarms, event_count = sort_calls(index.open_alarms.values()), len(index.events)
         return EventPage(
             revision, alarms, listed_keys, events[::-1], event_count, own_call, write_error
         )

@@ -56,6 +56,7 @@ class Event(Struct, frozen=True):
     is_reopened: bool = False  # The call has an earlier event, which was dismissed.
     is_converted: bool = False  # Format 1 stored it, and `call_id` is derived from `text`.
     roster_change: RosterChange | None = None
+    next_call_id: str | None = None  # Of the later call that arrived before this one, if any.
 
     def is_active_emergency(self) -> bool:
         return self.kind == "emergency" and self.ended_at is None and self.dismissed_at is None

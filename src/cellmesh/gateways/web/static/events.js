@@ -20,8 +20,9 @@ export const EVENT_KINDS = {
   message: { label: "Message", severity: "" },
 };
 
-export const describeEventTime = ({ written_at, seen_at }) =>
-  written_at === null ? `seen ${formatTimestamp(seen_at)}` : formatTimestamp(written_at);
+export const describeEventTime = ({ written_at, seen_at, next_call_id }) =>
+  (written_at === null ? `seen ${formatTimestamp(seen_at)}` : formatTimestamp(written_at)) +
+  (next_call_id ? ", late, after a later call of that radio" : "");
 
 /** Return `entry` of the message list in the form of an event. */
 export const convertMessage = ({ key, sender, recipient, text, timestamp, sent_at }) => ({

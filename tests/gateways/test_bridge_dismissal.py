@@ -1,0 +1,55 @@
+"""A dismissal covers only the call that its author must have meant."""
+
+import pytest
+from msgspec.structs import replace
+
+from cellmesh.client.model import LateCells
+from cellmesh.errors import InputError
+from cellmesh.gateways.bridge.bridge import open_bridge
+from cellmesh.gateways.bridge.items import Alert
+from cellmesh.gateways.follower import locate_node
+from tests.support.live_mesh import wait_until
+from tests.support.stub_node import add_emergency, remove_cells
+
+
+@pytest.fixture
+def bridge(stub_node):
+    with open_bridge(locate_node(stub_node.data_directory, "base"), "mqtt") as bridge:
+        yield bridge
+
+
+def list_active_texts(bridge):
+    return [each.text for each in bridge.feed.list_items(Alert) if each.is_active]
+
+
+def show_call(stub_node, bridge, sequence, text, keeps_earlier_calls=False):
+    view = add_emergency(stub_node.views[1], sequence, text)
+    if keeps_earlier_calls:  # As after a lost disk.
+        view = replace(view, calls=(*stub_node.views[1].calls, view.calls[-1]))
+    last_known = LateCells(emergency=view.emergency)
+    stub_node.set_view(replace(remove_cells(view, "gone", 900), last_known=last_known))
+    wait_until(lambda: text in list_active_texts(bridge))
+    bridge.confirm_items(bridge.feed.list_items(Alert))
+
+
+def test_dismissal_that_waited_in_its_client_spares_a_later_call(stub_node, bridge):
+    show_call(stub_node, bridge, 1, "first")  # The client queues its dismissal here.
+    show_call(stub_node, bridge, 2, "second")
+    with pytest.raises(InputError, match="has changed since"):
+        bridge.dismiss_last_known("ana", call_id="7-1")
+    with pytest.raises(InputError, match="has changed since"):
+        bridge.dismiss_last_known("ana 7-1")
+    with pytest.raises(InputError, match="dismiss 'ana 7-2' for 'second'"):
+        bridge.dismiss_last_known("ana")
+    assert list_active_texts(bridge) == ["second"]
+    bridge.dismiss_last_known("Ana 7-2")
+    assert list_active_texts(bridge) == []
+
+
+def test_name_alone_dismisses_only_the_first_of_two_active_calls(stub_node, bridge):
+    show_call(stub_node, bridge, 1, "first")
+    show_call(stub_node, bridge, 2, "second", keeps_earlier_calls=True)
+    bridge.dismiss_last_known("ana")
+    with pytest.raises(InputError, match="dismiss 'ana 7-2' for 'second'"):
+        bridge.dismiss_last_known("ana")
+    assert list_active_texts(bridge) == ["second"]
