@@ -235,10 +235,10 @@ class RowSelector:
         """Weigh a cell by the reports that did not get here, or distant owners would starve."""
         _, fix_lags, full_lags = self._lags
         for address, _, _, position, telemetry, _, _ in new_rows:
-            if position and (previous := self._positions[address]):
-                fix_lags[address] += self._count_overdue_cycles(
-                    _get_interval_us(previous, position), 1
-                )
+            if position:
+                previous = self._positions[address]
+                interval_us = _get_interval_us(previous, position) if previous else now_us
+                fix_lags[address] += self._count_overdue_cycles(interval_us, 1)
             if telemetry:
                 previous = self._telemetry[address]
                 interval_us = _get_interval_us(previous, telemetry) if previous else now_us
