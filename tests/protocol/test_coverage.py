@@ -68,6 +68,22 @@ def test_turn_from_the_unserved_side_removes_more_lag_than_a_repeat(coverage):
     assert factors[1] < factors[0] < 1
 
 
+@pytest.mark.filterwarnings("error")
+def test_row_that_is_repeated_without_end_keeps_a_finite_factor(coverage):
+    row, spread = create_fix(20, 0, 1), RowSpread(coverage)
+    assert coverage.shares[OWN].min() == 0
+    senders = [*range(OWN - 6, OWN + 7)] * 200
+    factors = [spread.note_rows([row], [], sender)[Form.FIX][0] for sender in senders]
+    assert all(0 < factor <= 1 for factor in factors)
+
+
+@pytest.mark.filterwarnings("error")
+def test_there_is_no_estimate_for_a_repeater_that_reaches_no_zone(coverage):
+    coverage.update_shares({OWN + 1: Neighbour(-40, 0)})
+    row = create_fix(20, 0, 1)
+    assert RowSpread(coverage).note_rows([row], [row], OWN + 1) is None
+
+
 def test_position_is_in_the_zone_of_the_nearest_site(coverage):
     counts = coverage.count_points([complex(3.4 * SPACING_CELLS, 0), complex(9 * SPACING_CELLS, 9)])
     assert counts.nonzero()[0].tolist() == [3, 9]

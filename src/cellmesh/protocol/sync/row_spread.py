@@ -11,6 +11,9 @@ from cellmesh.protocol.access.coverage import UPSTREAM_MISS_SHARE, Coverage
 from cellmesh.protocol.core.rows import Form, Row
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 
+# Each send raises the share of a zone that has no weight, and lowers those that it reaches.
+MISS_SHARE_RANGE = (1e-9, 1e9)
+
 
 class RowSpread:
     def __init__(self, coverage: Coverage) -> None:
@@ -23,21 +26,20 @@ class RowSpread:
     ) -> list[list[float]] | None:
         """Return, by form and row, the factor of its lag. None means that there is no estimate."""
         coverage, zone = self._coverage, self._coverage.zones.get(sender)
-        if not (coverage.zones and rows):
+        weights = coverage.shares[coverage.own_zone] if coverage.zones else None
+        if weights is None or not (rows and weights.any()):
             return None
         if new_rows:
             self._reset_shares(new_rows, zone)
         if zone is None:
             return None
         addresses = [row.address for row in rows]
-        weights = coverage.shares[coverage.own_zone]
         old_shares = self._miss_shares[:, addresses]
         new_shares = old_shares * (1 - coverage.shares[zone])
         factors = (new_shares * weights).sum(-1) / weights.sum()
         is_sent = np.arange(len(Form))[:, None] <= [row.form for row in rows]
-        self._miss_shares[:, addresses] = np.where(
-            is_sent[..., None], new_shares / factors[..., None], old_shares
-        )
+        new_shares = (new_shares / factors[..., None]).clip(*MISS_SHARE_RANGE)
+        self._miss_shares[:, addresses] = np.where(is_sent[..., None], new_shares, old_shares)
         result: list[list[float]] = np.minimum(factors, 1).tolist()
         return result
 
