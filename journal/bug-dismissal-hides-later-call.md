@@ -6,5 +6,5 @@
 - **Fix:** A name covers only the radio's first call that the gateway knows, the only one that the request can mean whenever it was made.
   A later call needs `NAME CALL_ID`, or MQTT's JSON form. The refusal quotes that command with the call's text.
 - **Cost:** One more chat for a TAK user. An MQTT program that dismisses by name must send the `call_id`, since its refusal is only logged.
-- **Not covered:** A name still covers the newest confirmed version of a place.
+- **The same mistake:** A name also covered a place's later version, or a new place of that name. Places have the same rule.
 - **Test:** `tests/gateways/test_bridge_dismissal.py`.

@@ -23,5 +23,10 @@ The side files and their tests below were since replaced by [cursors that no dis
   of its last 64 boots, and the page stores the newest with each attempt. It warns if the node's list lacks that one:
   `tests/gateways/test_web_rollback.py`. A warning after every restart was rejected, since a restart is the usual
   reason for a retry. The cost is one record in the first sync of each boot.
+- **A gateway's queue:** The TAK and MQTT gateways sent a pending request again, and its reader took it for a second one. They now store the node's
+  `inbox_id` and boot id before each attempt, and a message that a lost disk may have sent starts with `[possibly sent before]`. That costs one more commit for
+  each message: `test_attempt_without_a_response_is_stored_first`. It still goes out twice (`test_pending_request_is_sent_once_across_a_lost_disk`, an expected failure).
+  Not sending it would lose a TAK user's alert. Waiting for the node to recover its old messages has no bound, since their only holder may be out of reach.
+  Only a reader can drop the copy, and for that the repeat must name the first message's id on the air. That was not built.
 - **Impossible:** A snapshot from the same boot, before the send. The disk then equals that of a node which crashed
   before it stored the message, and the page has seen the same in both cases.

@@ -12,5 +12,7 @@
 - **Still open:** The alert of an outage is lost until its user repeats it. taky stores only types `a-`, `b-m-p`, `b-r-f-h-c` and `u-d-`
   (`KEPT_EVENTS`), ATAK sends an alert once, with a stale time of 10 s (`EmergencyManager`), and neither has a request for a repeat. taky also routes a
   translated broadcast to a user named "All Chat Rooms", so no client of taky gets it.
+- **No fix in the gateway:** After an outage it reads the same events whether or not a user has sent a chat or an alert. A second connection with the UID
+  "All Chat Rooms" should get the translated broadcasts, but was not built: it would register ATAK's built-in room as a user on servers that could not be tested.
 - **Test:** `tests/gateways/test_tak_delivery.py`. `test_alert_from_while_the_gateway_was_stopped_reaches_the_mesh` is the expected failure, and
   asserts the notice. `test_broadcast_with_a_translated_room_name_passes_taky` is the other.

@@ -1,4 +1,4 @@
-"""A dismissal covers only the call that its author must have meant."""
+"""A dismissal covers only the call or place that its author must have meant."""
 
 import pytest
 from msgspec.structs import replace
@@ -6,10 +6,10 @@ from msgspec.structs import replace
 from cellmesh.client.model import LateCells
 from cellmesh.errors import InputError
 from cellmesh.gateways.bridge.bridge import open_bridge
-from cellmesh.gateways.bridge.items import Alert
+from cellmesh.gateways.bridge.items import Alert, Marker
 from cellmesh.gateways.follower import locate_node
 from tests.support.live_mesh import wait_until
-from tests.support.stub_node import add_emergency, remove_cells
+from tests.support.stub_node import add_emergency, create_place_cell, remove_cells
 
 
 @pytest.fixture
@@ -37,13 +37,34 @@ def test_dismissal_that_waited_in_its_client_spares_a_later_call(stub_node, brid
     show_call(stub_node, bridge, 2, "second")
     with pytest.raises(InputError, match="has changed since"):
         bridge.dismiss_last_known("ana", call_id="7-1")
-    with pytest.raises(InputError, match="has changed since"):
+    with pytest.raises(InputError, match="names no emergency"):
         bridge.dismiss_last_known("ana 7-1")
     with pytest.raises(InputError, match="dismiss 'ana 7-2' for 'second'"):
         bridge.dismiss_last_known("ana")
     assert list_active_texts(bridge) == ["second"]
     bridge.dismiss_last_known("Ana 7-2")
     assert list_active_texts(bridge) == []
+
+
+@pytest.mark.parametrize("second_place_id", [7, 8])
+def test_dismissal_that_waited_spares_a_changed_or_new_place(stub_node, bridge, second_place_id):
+    def show_place(sequence, place_id):
+        cell = create_place_cell(sequence, "Zone", (39 + sequence / 10, -121), place_id=place_id)
+        view = remove_cells(stub_node.views[1], "gone", 900)
+        stub_node.set_view(replace(view, last_known=LateCells(places={"place_0": cell})))
+        wait_until(lambda: list_active_sequences() == [sequence])
+        bridge.confirm_items(bridge.feed.list_items(Marker))
+
+    def list_active_sequences():
+        return [each.version.sequence for each in bridge.feed.list_items(Marker) if each.is_active]
+
+    show_place(1, 7)  # The client queues its dismissal here.
+    show_place(2, second_place_id)
+    with pytest.raises(InputError, match="dismiss 'Zone 1-1-2' of ana"):
+        bridge.dismiss_last_known("Zone")
+    assert list_active_sequences() == [2]
+    bridge.dismiss_last_known("Zone 1-1-2")
+    assert list_active_sequences() == []
 
 
 def test_name_alone_dismisses_only_the_first_of_two_active_calls(stub_node, bridge):

@@ -9,8 +9,9 @@ from yarl import URL
 
 from cellmesh.client.model import Version
 from cellmesh.errors import InputError
+from cellmesh.gateways.bridge.dismissal import select_dismissed_items
 from cellmesh.gateways.bridge.feed import Feed
-from cellmesh.gateways.bridge.items import Alert, Item, Marker
+from cellmesh.gateways.bridge.items import Alert, Item
 from cellmesh.gateways.bridge.outage_log import OutageLog
 from cellmesh.gateways.bridge.reader import NodeReader
 from cellmesh.gateways.bridge.store import BridgeStore
@@ -18,7 +19,6 @@ from cellmesh.gateways.bridge.writer import NodeWriter
 from cellmesh.gateways.follower import NodeLocator
 from cellmesh.gateways.place_log import PlaceLog
 from cellmesh.gateways.process_lock import lock_gateway
-from cellmesh.scenario.names import get_lookup_key
 
 RECONNECT_INTERVAL_S = 1.0
 SERVER_TIMEOUT_S = 30.0
@@ -59,71 +59,14 @@ class Bridge:
     def dismiss_last_known(
         self, name: str, version: Version | None = None, call_id: str | None = None
     ) -> None:
-        """Dismiss the calls of the radio `name`, or else the last known places of that name.
-
-        Only what the client can have seen is dismissed: `call_id` or `version`, or by default what
-        the server has confirmed. Raise `InputError` if there is none, or its owner is in contact.
-        A `name` of the form "RADIO CALL_ID" gives the `call_id`.
-        """
+        """Dismiss what `select_dismissed_items` returns, or raise its `InputError`."""
         with self.feed.lock:
-            for alert in self.feed.list_items(Alert) if call_id is None else ():
-                if alert.call_id and get_lookup_key(name) == get_lookup_key(_format_call(alert)):
-                    name, call_id = alert.name, alert.call_id
-            lookup_key = get_lookup_key(name)
-            items: list[Alert | Marker] = [
-                each
-                for each in self.feed.list_items(Alert)
-                if each.is_set and get_lookup_key(each.name) == lookup_key
-            ]
-            alerts = [each for each in items if isinstance(each, Alert)]
-            if alerts and all(each.is_in_contact for each in alerts):
-                raise InputError(f"{alerts[0].name} is in contact, so only it can clear that")
-            items = items or [
-                each
-                for each in self.feed.list_items(Marker)
-                if each.is_active
-                and each.logged.is_last_known
-                and get_lookup_key(each.logged.place.name) == lookup_key
-            ]
-            if not items:
-                raise InputError(f"{name[:80]!r} names no emergency and no last known place")
-            if call_id is not None:
-                items = [each for each in alerts if each.call_id == call_id]
-            elif version:
-                items = [each for each in items if each.version == version]
-            else:
-                items = [each for each in items if self.feed.is_shown(each)]
-                if alerts:
-                    items = [*self._select_first_call([x for x in alerts if x in items])]
-            named_items = [
-                each for each in items if not (isinstance(each, Alert) and each.is_in_contact)
-            ]
-            if not named_items:
-                raise InputError(f"{name[:80]!r} has changed since the request was made")
-            for item in named_items:
+            for item in select_dismissed_items(self.feed, name, version, call_id):
                 if isinstance(item, Alert):
                     self.feed.set_item(replace(item, is_dismissed=True))
                 else:
                     self._place_log.dismiss_place(*item.logged.key, item.version)
         self.reader.update_markers()
-
-    def _select_first_call(self, alerts: list[Alert]) -> list[Alert]:
-        """Return those of one radio's `alerts` that a request without a `call_id` must mean.
-
-        The request may have waited in its client since any earlier call of that radio.
-        """
-        if not alerts:
-            return []
-        first = next(each for each in self.feed.list_items(Alert) if each.name == alerts[0].name)
-        later_alerts = [each for each in alerts if each.is_active and each != first]
-        if later_alerts and not (first in alerts and first.is_active):
-            choices = " or ".join(f"{_format_call(x)!r} for {x.text!r}" for x in later_alerts)
-            raise InputError(f"{first.name} has made several calls, so dismiss {choices}")
-        return [each for each in alerts if each not in later_alerts]
-
-
-def _format_call(alert: Alert) -> str:
-    return f"{alert.name} {alert.call_id}"
 
 
 @contextlib.contextmanager

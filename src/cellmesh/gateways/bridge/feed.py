@@ -4,6 +4,8 @@ import threading
 from collections.abc import Callable, Iterable
 from typing import TypeVar, cast
 
+from msgspec.structs import replace
+
 from cellmesh.gateways.bridge.items import (
     Alert,
     Entry,
@@ -119,11 +121,15 @@ class Feed:
         """
         for item in items:
             if isinstance(item, Alert) or (isinstance(item, Marker) and item.is_active):
-                self.set_record(_create_shown(item))
+                shown = _create_shown(item)
+                if not self.is_shown(item):
+                    has_predecessor = self.get_item(Shown, shown.key) is not None
+                    self.set_record(replace(shown, has_predecessor=has_predecessor))
 
     def is_shown(self, item: Alert | Marker) -> bool:
         shown = _create_shown(item)
-        return self.get_item(Shown, shown.key) == shown
+        stored = self.get_item(Shown, shown.key)
+        return stored is not None and stored.version == shown.version
 
     def take_changes(self, include_unchanged: bool = False) -> list[Item]:
         """Return alerts first."""

@@ -92,6 +92,7 @@ class Shown(Struct, frozen=True, tag="shown"):
 
     item_key: str
     version: Version | None
+    has_predecessor: bool = False  # The server has had another version of the marker.
 
     @property
     def key(self) -> str:
