@@ -1,5 +1,6 @@
 """Each call for help reaches the Meshtastic, TAK and MQTT clients, and only its own end ends it."""
 
+import contextlib
 import json
 import signal
 
@@ -26,6 +27,21 @@ def broker(tmp_path):
 
 def start_mqtt_gateway(node, broker, name="base"):
     return BridgeGateway("mqtt", node.data_directory, name, broker.url, "--prefix", "m")
+
+
+@contextlib.contextmanager
+def connect_all_clients(stub_node, broker):
+    with (
+        ScriptedTakServer() as server,
+        BridgeGateway("tak", stub_node.data_directory, "base", server.url),
+        MqttClient(broker, "m") as mqtt_client,
+        start_mqtt_gateway(stub_node, broker),
+        run_gateway("meshtastic", stub_node.data_directory, "base") as gateway,
+        open_client(gateway) as client,
+    ):
+        server.accept_connection()
+        client.read_handshake()
+        yield server, mqtt_client, client
 
 
 def list_mqtt_texts(client, name):
@@ -128,16 +144,7 @@ def test_call_that_its_successor_has_overtaken_is_marked_in_every_client(stub_no
     view = stub_node.views[1]
     for sequence, text in enumerate(("first", "second", "third"), 1):
         view = add_emergency(view, sequence, text)
-    with (
-        ScriptedTakServer() as server,
-        BridgeGateway("tak", stub_node.data_directory, "base", server.url),
-        MqttClient(broker, "m") as mqtt_client,
-        start_mqtt_gateway(stub_node, broker),
-        run_gateway("meshtastic", stub_node.data_directory, "base") as gateway,
-        open_client(gateway) as client,
-    ):
-        server.accept_connection()
-        client.read_handshake()
+    with connect_all_clients(stub_node, broker) as (server, mqtt_client, client):
         stub_node.set_view(replace(view, calls=view.calls[2:]))
         assert "late" not in read_alert(client)
         assert "next_call_id" not in mqtt_client.wait_for_json("nodes/ana/calls/7-3")
@@ -225,16 +232,7 @@ def test_omitted_call_ends_but_a_lost_one_stays_active(stub_node, broker):
         stub_node.set_view(replace(original, calls=calls, omitted_call_count=omitted_count))
 
     original = stub_node.views[1]
-    with (
-        ScriptedTakServer() as server,
-        BridgeGateway("tak", stub_node.data_directory, "base", server.url),
-        MqttClient(broker, "m") as mqtt_client,
-        start_mqtt_gateway(stub_node, broker),
-        run_gateway("meshtastic", stub_node.data_directory, "base") as gateway,
-        open_client(gateway) as client,
-    ):
-        server.accept_connection()
-        client.read_handshake()
+    with connect_all_clients(stub_node, broker) as (server, mqtt_client, client):
         stub_node.set_view(add_emergency(original, 1, "first"))
         read_alert(client)
         mqtt_client.wait_for_json("nodes/ana/calls/7-1", active=True)
