@@ -9,8 +9,9 @@ from yarl import URL
 
 from cellmesh.client.model import Version
 from cellmesh.errors import InputError
+from cellmesh.gateways.bridge.dismissal import select_dismissed_items
 from cellmesh.gateways.bridge.feed import Feed
-from cellmesh.gateways.bridge.items import Alert, Item, Marker
+from cellmesh.gateways.bridge.items import Alert, Item
 from cellmesh.gateways.bridge.outage_log import OutageLog
 from cellmesh.gateways.bridge.reader import NodeReader
 from cellmesh.gateways.bridge.store import BridgeStore
@@ -18,7 +19,6 @@ from cellmesh.gateways.bridge.writer import NodeWriter
 from cellmesh.gateways.follower import NodeLocator
 from cellmesh.gateways.place_log import PlaceLog
 from cellmesh.gateways.process_lock import lock_gateway
-from cellmesh.scenario.names import get_lookup_key
 
 RECONNECT_INTERVAL_S = 1.0
 SERVER_TIMEOUT_S = 30.0
@@ -26,14 +26,18 @@ PING_INTERVAL_S = 15
 
 
 class Bridge:
-    def __init__(self, locator: NodeLocator, kind: str) -> None:
+    def __init__(
+        self, locator: NodeLocator, kind: str, forwards_direct_messages: bool = False
+    ) -> None:
         self.locator = locator
         store = BridgeStore(locator.get_state_path(kind, "sqlite"), locator.is_mesh_present)
         self.feed = Feed(store)
-        self.writer = NodeWriter(locator, self.feed)
+        self.writer = NodeWriter(locator, self.feed, self.save_state)
         place_path = locator.get_state_path(f"{kind}-places", "json")
         self._place_log = PlaceLog(place_path, locator.is_mesh_present)
-        self.reader = NodeReader(locator, self.feed, self._place_log, self.writer.wake)
+        self.reader = NodeReader(
+            locator, self.feed, self._place_log, self.writer.wake, forwards_direct_messages
+        )
         self.reader.update_markers()
         self._disk_log = OutageLog("the disk")
 
@@ -55,42 +59,9 @@ class Bridge:
     def dismiss_last_known(
         self, name: str, version: Version | None = None, call_id: str | None = None
     ) -> None:
-        """Dismiss the calls of the radio `name`, or else the last known places of that name.
-
-        Only what the client can have seen is dismissed: `call_id` or `version`, or by default what
-        the server has confirmed. Raise `InputError` if there is none, or its owner is in contact.
-        """
-        lookup_key = get_lookup_key(name)
+        """Dismiss what `select_dismissed_items` returns, or raise its `InputError`."""
         with self.feed.lock:
-            items: list[Alert | Marker] = [
-                each
-                for each in self.feed.list_items(Alert)
-                if each.is_set and get_lookup_key(each.name) == lookup_key
-            ]
-            alerts = [each for each in items if isinstance(each, Alert)]
-            if alerts and all(each.is_in_contact for each in alerts):
-                raise InputError(f"{alerts[0].name} is in contact, so only it can clear that")
-            items = items or [
-                each
-                for each in self.feed.list_items(Marker)
-                if each.is_active
-                and each.logged.is_last_known
-                and get_lookup_key(each.logged.place.name) == lookup_key
-            ]
-            if not items:
-                raise InputError(f"{name[:80]!r} names no emergency and no last known place")
-            if call_id is not None:
-                items = [each for each in alerts if each.call_id == call_id]
-            elif version:
-                items = [each for each in items if each.version == version]
-            else:
-                items = [each for each in items if self.feed.is_shown(each)]
-            named_items = [
-                each for each in items if not (isinstance(each, Alert) and each.is_in_contact)
-            ]
-            if not named_items:
-                raise InputError(f"{name[:80]!r} has changed since the request was made")
-            for item in named_items:
+            for item in select_dismissed_items(self.feed, name, version, call_id):
                 if isinstance(item, Alert):
                     self.feed.set_item(replace(item, is_dismissed=True))
                 else:
@@ -99,10 +70,12 @@ class Bridge:
 
 
 @contextlib.contextmanager
-def open_bridge(locator: NodeLocator, kind: str) -> Iterator[Bridge]:
+def open_bridge(
+    locator: NodeLocator, kind: str, forwards_direct_messages: bool = False
+) -> Iterator[Bridge]:
     """Raise `InputError` if the node already has a gateway of this `kind`."""
     with lock_gateway(locator, kind), contextlib.ExitStack() as stack:
-        bridge = Bridge(locator, kind)
+        bridge = Bridge(locator, kind, forwards_direct_messages)
         stack.callback(bridge.save_state)
         stack.callback(bridge.reader.stop)
         bridge.reader.start()

@@ -4,6 +4,8 @@ import threading
 from collections.abc import Callable, Iterable
 from typing import TypeVar, cast
 
+from msgspec.structs import replace
+
 from cellmesh.gateways.bridge.items import (
     Alert,
     Entry,
@@ -19,6 +21,7 @@ from cellmesh.gateways.bridge.items import (
     Shown,
 )
 from cellmesh.gateways.bridge.store import BridgeStore
+from cellmesh.gateways.presentation import sort_calls
 
 # Of forwarded inbox entries, and of finished requests. It is below mosquitto's default queue of
 # 1,000 messages, so a new subscriber gets all of them.
@@ -118,11 +121,15 @@ class Feed:
         """
         for item in items:
             if isinstance(item, Alert) or (isinstance(item, Marker) and item.is_active):
-                self.set_record(_create_shown(item))
+                shown = _create_shown(item)
+                if not self.is_shown(item):
+                    has_predecessor = self.get_item(Shown, shown.key) is not None
+                    self.set_record(replace(shown, has_predecessor=has_predecessor))
 
     def is_shown(self, item: Alert | Marker) -> bool:
         shown = _create_shown(item)
-        return self.get_item(Shown, shown.key) == shown
+        stored = self.get_item(Shown, shown.key)
+        return stored is not None and stored.version == shown.version
 
     def take_changes(self, include_unchanged: bool = False) -> list[Item]:
         """Return alerts first."""
@@ -131,7 +138,8 @@ class Feed:
             if include_unchanged:
                 tables = (table for kind, table in self._items.items() if issubclass(kind, Item))
                 items = {k: cast(Item, v) for table in tables for k, v in table.items()} | items
-        return sorted(items.values(), key=lambda item: not isinstance(item, Alert))
+        alerts = sort_calls(item for item in items.values() if isinstance(item, Alert))
+        return [*alerts, *(item for item in items.values() if not isinstance(item, Alert))]
 
     def confirm_items(self, items: list[Item]) -> None:
         """Record that the server has `items`, and evict what exceeds the history."""
