@@ -71,6 +71,13 @@ def test_next_long_message_follows_the_last_fragment(sender):
     assert [sender.play_round() for _ in range(4)] == [[first], [first], [second], [second]]
 
 
+def test_echo_of_a_later_window_repeats_the_earlier_one_at_once(sender):
+    first, second, third, *_ = start_backlog(sender, 22)
+    assert [sender.play_round() for _ in range(2)] == [[first.number], [second.number]]
+    sender.acknowledge_message(second)
+    assert [sender.play_round() for _ in range(2)] == [[first.number], [third.number]]
+
+
 def test_echo_of_an_earlier_window_ends_the_backoff(sender):
     messages = start_backlog(sender, 22)
     for _ in range(3):

@@ -48,8 +48,16 @@ class InFlightRecords:
         self._near_turn_us = now_us
 
     def note_echo(self, record: Record) -> bool:
-        """Return whether `record` was sent in a window."""
-        return self._sends.pop(record.key, None) is not None
+        """Return whether `record` was sent in a window. Earlier windows then count as lost.
+
+        Every reader of a channel requests a message that is missing before a later one.
+        """
+        if (send := self._sends.pop(record.key, None)) is None:
+            return False
+        for key, (each, sent_us) in self._sends.items():
+            if sent_us < send[1]:
+                self._sends[key] = (each, DISTANT_PAST_US)
+        return True
 
     def is_loaded(self, now_us: int) -> bool:
         return self._compute_load_timeout_us(now_us) > self._grid.round_us
