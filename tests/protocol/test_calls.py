@@ -6,7 +6,16 @@ import pytest
 
 from cellmesh.protocol.calls import unpack_call
 from cellmesh.protocol.core.call_log import MAX_ENDED_CALL_COUNT
-from cellmesh.protocol.core.records import CALL_LOG, EMERGENCY, MEMBER, STATUS, Cell
+from cellmesh.protocol.core.records import (
+    CALL_LOG,
+    EMERGENCY,
+    IDENTITY,
+    MEMBER,
+    POSITION,
+    STATUS,
+    TELEMETRY,
+    Cell,
+)
 from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.effects import CellAcknowledged
 from cellmesh.protocol.values import PLACE_KINDS, WriteRefusedError
@@ -164,6 +173,25 @@ def test_walk_in_is_acknowledged_only_by_a_holder_of_its_identity(dee, kind):
     state.note_held_elsewhere(identity, rebooted_holder)
     assert not state.has_pending_call
     assert state.unacknowledged == {}
+
+
+@pytest.mark.parametrize(
+    ("kind", "value"),
+    [(STATUS, "at the gate"), (IDENTITY, "Dee"), (POSITION, (1, 2)), (TELEMETRY, 0)],
+)
+@pytest.mark.parametrize("is_adopted", [False, True])
+def test_every_cell_of_a_walk_in_needs_a_holder_of_its_identity(dee, kind, value, is_adopted):
+    dee.state.write_cell(kind, value, dee.now_us)
+    cell = dee.get_cell(dee, kind)
+    if is_adopted:
+        dee.wipe().merge_records(cell)
+    state, identity = dee.state, dee.get_cell(dee, MEMBER)
+    state.note_held_elsewhere(identity, (1, 10))
+    state.note_held_elsewhere(cell, (2, 20))
+    assert dee.take_events(CellAcknowledged) == []
+    assert state.unacknowledged[identity.key] == identity
+    state.note_held_elsewhere(identity, (2, 20))
+    assert [each.copy.kind for each in dee.take_events(CellAcknowledged)] == [kind]
 
 
 @pytest.mark.parametrize("is_first_cleared", [False, True])

@@ -1,18 +1,17 @@
-"""When a walk-in's message, place or call for help is acknowledged.
+"""When a walk-in's message or cell is acknowledged.
 
 No node can show it without the walk-in's identity, and the nodes that have acknowledged the
 identity may be off or out of range. So one boot of one node must be known to hold both.
 """
 
-from cellmesh.protocol.core.records import Cell, Key, Message, Record, is_urgent
-from cellmesh.protocol.values import PLACE_KINDS
+from cellmesh.protocol.core.records import CLIENT_KINDS, Cell, Key, Message, Record, is_urgent
 
 Holder = tuple[int, int] | None  # An address, and the id of that node's boot.
 
 
 def needs_identity(record: Record) -> bool:
-    is_place = isinstance(record, Cell) and record.kind in PLACE_KINDS
-    return isinstance(record, Message) or is_urgent(record) or is_place
+    """Return whether `record` is a client's write."""
+    return record.kind in CLIENT_KINDS if isinstance(record, Cell) else isinstance(record, Message)
 
 
 class IdentityHolders:

@@ -43,6 +43,7 @@ from cellmesh.protocol.core.records import (
     LOSS,
     MEMBER,
     POSITION,
+    ROW_KINDS,
     SECOND_MS,
     SIGNED_KINDS,
     SITE,
@@ -559,7 +560,10 @@ class NodeState:
         if identity := self._owner.get_cell(MEMBER):
             records = self._identity_holders.filter_pending_records(records, identity)
         self.unacknowledged = {
-            each.key: each for each in records if each.key not in self._copied_messages
+            each.key: each
+            for each in records
+            if each.key not in self._copied_messages
+            and not (isinstance(each, Cell) and each.kind in ROW_KINDS)  # Rows carry those.
         }
 
     def _list_pending_records(self) -> list[Record]:

@@ -40,7 +40,6 @@ from cellmesh.protocol.core.records import (
     create_copy,
     freeze_value,
     is_newer_cell,
-    is_urgent,
 )
 from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row, build_row
 from cellmesh.protocol.core.store import RecordStore
@@ -117,8 +116,8 @@ class Owner:
         return not (own.is_adopted or own.is_contested or self._is_overwritten(kind))
 
     def list_pending_cells(self) -> list[Cell]:
-        """Return what no other node is known to hold, except row cells and earlier boots' ends."""
-        kinds = [kind for kind in self._own if self.is_pending(kind) and kind not in ROW_KINDS]
+        """Return what no other node is known to hold, except earlier boots' ends."""
+        kinds = filter(self.is_pending, self._own)
         cells = filter(None, (self.get_cell(k) for k in kinds if k not in self.copied_cells))
         return [each for each in cells if each.kind != END or self.is_ended or each.value is None]
 
@@ -183,7 +182,7 @@ class Owner:
                 self._restamp_cell(kind, cell.stamp + 1)
         else:
             self._undated_kinds.discard(kind)
-            is_pending = is_urgent(cell) and MEMBER in self._own  # See `identity_holders.py`.
+            is_pending = kind in CLIENT_KINDS and MEMBER in self._own  # See `identity_holders.py`.
             adopted = OwnCell(cell.stamp, cell.value, cell.stamp, is_pending, None, is_adopted=True)
             if kind in CLIENT_TEXT_KINDS:
                 adopted.write_time_ms = get_write_time_ms(self._store, cell)

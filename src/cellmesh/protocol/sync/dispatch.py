@@ -246,7 +246,7 @@ class FrameDispatcher:
             if row.address == own_address and origin.is_turn:
                 self._uplink.reporter.note_echo(row, is_local)
                 for cell in filter(None, (row.position, row.telemetry)):
-                    state.note_held_elsewhere(cell)
+                    state.note_held_elsewhere(cell, (origin.sender, origin.session_id))
             elif row.address == origin.sender and row.form and self.relay is not None:
                 self._return_lost_cells(row, demand, now_us)
         for cell in state.list_disowned_cells():
