@@ -26,17 +26,50 @@ def test_reader_waits_for_a_message_that_its_heard_sender_holds(ana, ben, ridge,
     check_limit([kinds.count("gap")], 0, 1)
 
 
-@EXPECT_MISS
-def test_retained_message_outlasts_the_ring_of_an_unnoticed_restore(ana, ben, ridge):
+def read_kinds(reader, relay):
+    reader.receive_all(relay)
+    return [each.split()[0] for each in reader.wait_with_relay(relay, GAP_TIMEOUT_S)]
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+def test_retained_message_outlasts_the_ring_of_an_unnoticed_restore(ana, ben, ridge, is_reversed):
     common = ana.send_acknowledged_message("cho", "common")
     snapshot = ana.take_snapshot()
     lost = [ana.send_acknowledged_message(name, "lost") for name in ["ben"] + ["cho"] * RING_SIZE]
     ridge.merge_records(common, *lost)
     assert ridge.state.store.get_record(lost[0].key) is not None
     ana.restart(snapshot)
-    ridge.merge_records(*(ana.send_message(name, "new") for name in ("cho", "ben")))
-    ben.receive_all(ridge)
-    kinds = [each.split()[0] for each in ben.wait_with_relay(ridge, GAP_TIMEOUT_S)]
-    assert kinds.count("new") == 1
+    later = [ana.send_message(name, "new") for name in ("cho", "ben")]
+    ridge.merge_records(*(later[::-1] if is_reversed else later))
+    ridge.restart().merge_records(ana.restart().send_message("ben", "last"))
+    kinds = read_kinds(ben, ridge)
+    assert [kinds.count(each) for each in ("lost", "new", "last")] == [1, 1, 1]
     assert "reset" in kinds[: kinds.index("new")]
+
+
+@pytest.mark.parametrize("is_holder_first", [False, pytest.param(True, marks=EXPECT_MISS)])
+def test_message_of_an_absent_holder_outlasts_two_rings_of_an_unnoticed_restore(
+    ana, ben, cho, ridge, is_holder_first
+):
+    """With `is_holder_first`, the holder catches up before any other node hears its message."""
+    common = ana.send_acknowledged_message("ben", "common")
+    snapshot = ana.take_snapshot()
+    cho.merge_records(common, lost := ana.send_acknowledged_message("ben", "lost"))
+    ana.restart(snapshot)
+    later = [ana.send_acknowledged_message("ben", "later") for _ in range(2 * RING_SIZE)]
+    for node in (ben, ridge):
+        node.merge_records(common, *later)
+    if is_holder_first:
+        cho.merge_records(later[-1])
+    ridge.merge_records(*filter(None, [cho.state.store.get_record(lost.key)]))
+    kinds = read_kinds(ben, ridge)
+    assert kinds.count("later") == len(later)
     check_limit([1 - kinds.count("lost")], 0, 1)
+
+
+def test_restart_without_a_lost_disk_retains_one_message_for_each_recipient(ana, ridge):
+    first = ana.send_acknowledged_message("ben", "first")
+    ana.restart()
+    later = [ana.send_acknowledged_message(name, "later") for name in ["cho"] * RING_SIZE + ["ben"]]
+    ridge.merge_records(first, *later)
+    assert ridge.state.store.get_record(first.key) is None

@@ -280,7 +280,7 @@ def test_message_that_a_restored_senders_ring_has_superseded_gives_a_notice(
     assert ridge.get_cell(ana, FORK) is None
     ridge.merge_records(lost)
     ben.receive_all(ridge)
-    assert ben.take_inbox_entries() == ["reset"]
+    assert ben.take_inbox_entries() == ["reset", "lost (order unknown)"]
 
 
 def restore_with_marker(node, snapshot, is_clock_set=True):

@@ -524,11 +524,13 @@ class NodeState:
         is_below_ring = store.is_below_ring(message)
         if is_below_ring and not (store.may_retain(message) or self._inbox.can_deliver(message)):
             self._inbox.note_superseded_message(message)
-            return
-        merged = store.add_message(message)
+            if not store.may_retain(message):  # It has revealed no fork.
+                return
+        merged = store.insert_message(message)
         store.note_created(message, sent_us)
         if merged is not None:
             self._inbox.advance_cursor(sender, now_us)
+            store.release_superseded_messages(merged)
             for oldest in [merged] if is_below_ring else store.list_excess_messages(merged):
                 self._gaps.resolve_message(oldest, now_us)
                 store.evict_message(oldest)

@@ -1,7 +1,8 @@
 """The records that a node holds, in memory and on its disk.
 
-What it holds depends only on the set of records that it has been given, not on their order. Two
-nodes that exchange their differences therefore end up equal.
+What it holds depends only on the set of records that it has been given, not on their order, except
+that it takes a superseded message again once it knows of a fork. Two nodes that exchange their
+differences therefore end up equal.
 
 A sender's last message to each recipient is retained after it has left the ring. No later message
 would link to it, so a reader that was away would get neither it nor a gap notice. After a lost
@@ -15,7 +16,9 @@ from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.columns import Column, create_table, iterate_column
 from cellmesh.protocol.core.records import (
     BASIC_KINDS,
+    FORK,
     KIND_COUNT,
+    LOSS,
     ROW_KINDS,
     TEXT_KINDS,
     Cell,
@@ -48,16 +51,19 @@ def _get_ring_size(receipt: Receipt) -> int:
     return CELL_RECEIPT_COUNT if receipt.recipient == receipt.owner else RING_SIZE
 
 
-def supersedes_message(later: Message, message: Message) -> bool:
+def supersedes_message(later: Message, message: Message, fork_stamp: int = -1) -> bool:
     """Return whether `later` makes it needless to retain `message`. The relation is transitive.
 
     A rank alone proves no order: a sender raises the stamps of a restored disk's messages, and no
     message of another chain links to `message`. Converted numbers count in their session only.
+    Up to `fork_stamp`, a message may be of a lost disk whose successor has kept the chain.
     """
     if later.body is None or later.recipient != message.recipient:
         return False
     if later.link == message.link:
         return later.stamp >= message.stamp
+    if later.session_id != message.session_id and 0 <= message.stamp <= fork_stamp:
+        return False
     return (
         later.chain_id == message.chain_id
         and later.rank > message.rank
@@ -170,13 +176,20 @@ class RecordStore:
 
     def add_message(self, message: Message) -> Message | None:
         """Return the merged message if it changes the ring, which may then have excess messages."""
+        if (merged := self.insert_message(message)) is not None:
+            self.release_superseded_messages(merged)
+        return merged
+
+    def insert_message(self, message: Message) -> Message | None:
+        """Do what `add_message` does, but keep the retained messages that `message` supersedes."""
         ring = self.rings.setdefault(message.owner, {})
         if isinstance(old := self.get_record(message.key), Message):
             fuller = old if message.body is None else message
             message = fuller._replace(stamp=max(old.stamp, message.stamp))
             if message.order <= old.order:
                 return None
-        self._release_retained_message(message)
+        if message.link in self._retained.get(message.owner, ()):
+            self._release_message(self._retained[message.owner][message.link])
         self.changes.append((ring.get(message.link), message))
         ring[message.link] = message
         subject = None if message.body is None else message.id
@@ -201,8 +214,8 @@ class RecordStore:
 
     def find_successor(self, message: Message) -> Message | None:
         """Return a held message that supersedes `message`."""
-        held = self.list_messages(message.owner)
-        return next((each for each in held if supersedes_message(each, message)), None)
+        held, fork_stamp = self.list_messages(message.owner), self._get_fork_stamp(message.owner)
+        return next((each for each in held if supersedes_message(each, message, fork_stamp)), None)
 
     def list_excess_messages(self, added: Message) -> list[Message]:
         """Return what leaves the ring once it has `added`, lowest first."""
@@ -244,14 +257,22 @@ class RecordStore:
             self._context.defer_record(_get_store_key(RECEIPT_KEY_PREFIX, oldest), None)
         return True
 
-    def _release_retained_message(self, added: Message) -> None:
-        retained = self._retained.get(added.owner, {})
-        for each in list(retained.values()):
-            if supersedes_message(added, each):
-                del retained[each.link]
-                self._sent_us.pop(each.key, None)
-                self.changes.append((each, None))
-                self._context.store_record(_get_store_key(RETAINED_KEY_PREFIX, each), None, each.id)
+    def release_superseded_messages(self, added: Message) -> None:
+        """Call this after `insert_message`, once any fork that `added` reveals is stored."""
+        fork_stamp = self._get_fork_stamp(added.owner)
+        for each in list(self._retained.get(added.owner, {}).values()):
+            if supersedes_message(added, each, fork_stamp):
+                self._release_message(each)
+
+    def _get_fork_stamp(self, sender: int) -> int:
+        cells = (self.cells[kind][sender] for kind in (FORK, LOSS))
+        return max((each.stamp for each in cells if each), default=-1)
+
+    def _release_message(self, message: Message) -> None:
+        del self._retained[message.owner][message.link]
+        self._sent_us.pop(message.key, None)
+        self.changes.append((message, None))
+        self._context.store_record(_get_store_key(RETAINED_KEY_PREFIX, message), None, message.id)
 
     def _load_records(self) -> None:
         context = self._context
