@@ -1,4 +1,4 @@
-"""Expected failures after a sender's restore. journal/open-message-bugs.md has the causes."""
+"""Messages after a sender's restore. journal/open-message-bugs.md has the open causes."""
 
 import pytest
 
@@ -10,20 +10,39 @@ GAP_TIMEOUT_S = 480
 EXPECT_MISS = expect_miss("journal/open-message-bugs.md")
 
 
-@pytest.mark.parametrize("is_restored", [False, pytest.param(True, marks=EXPECT_MISS)])
+@pytest.mark.parametrize("is_restored", [False, True])
 def test_reader_waits_for_a_message_that_its_heard_sender_holds(ana, ben, ridge, is_restored):
     held, later = (ana.send_acknowledged_message("ben", text) for text in ("held", "later"))
     if is_restored:
         snapshot = ana.take_snapshot()
-        lost = ana.restart().send_message("cho", "lost")
-        ana.restart(snapshot).merge_records(lost)
+        lost = [ana.restart().send_message("cho", "lost") for _ in range(2)]
+        ana.restart(snapshot).merge_records(lost[-1])
         ben.merge_records(ana.get_cell(ana, LOSS))
     assert ana.state.store.get_record(held.key).body == held.body
     ben.merge_records(later)
     entries = ben.wait_with_relay(ridge, GAP_TIMEOUT_S, [ana]) + ben.deliver_records(held)
-    kinds = [each.split()[0] for each in entries]
-    assert kinds == ["held", "later"] or entries[1:] == ["later", "held (late)"]
-    check_limit([kinds.count("gap")], 0, 1)
+    assert entries == ["held", "later"]
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_sender_withdraws_its_claim_to_a_message_that_it_lacks(ana, ben, ridge, is_wiped):
+    """The first lost disk has sent "second" below the last message of the backup."""
+    first, second = (ana.send_acknowledged_message("ben", text) for text in ("first", "second"))
+    kept = ana.wipe().send_acknowledged_message("cho", "kept")
+    snapshot = ana.take_snapshot()
+    lost = [ana.restart().send_message("cho", "lost") for _ in range(2)]
+    ana.restart(snapshot).merge_records(lost[-1])
+    claim = ana.get_cell(ana, LOSS)
+    assert claim.value == kept.stamp
+    ben.merge_records(claim, second)
+    assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S, [ana]) == []
+    if is_wiped:
+        ana.wipe().merge_records(claim)
+    else:
+        ana.merge_records(second)
+    ben.merge_records(ana.get_cell(ana, LOSS), claim)
+    assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S, [ana])[-1] == "second"
+    assert ben.deliver_records(first) == ["first (late)"]
 
 
 def read_kinds(reader, relay):

@@ -164,7 +164,7 @@ class ItemGenerator:
             case records.FORK:
                 return self._draw_session()[1]
             case records.LOSS:
-                return None
+                return rng.choice((None, self._draw_stamp()))
         raise NotImplementedError(f"{kind=} has no generator")
 
     def _draw_text_hash(self):

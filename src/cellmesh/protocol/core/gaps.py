@@ -246,7 +246,8 @@ class GapPolicy:
             2 * presence.catch_up_us, GONE_TIMEOUT_US
         )
         is_own_send = not hole.is_recovered and (loss is None or loss.stamp < hole.message.stamp)
-        if is_sender_heard and is_own_send:
+        is_intact = loss is not None and 0 <= hole.message.stamp <= (loss.value or -1)
+        if is_sender_heard and (is_own_send or is_intact):
             self._supplied_us[sender] = now_us
             return False  # The sender holds it, or will say that it has lost a disk.
         # The relays may have got it since an earlier request, and this reader missed the answer.

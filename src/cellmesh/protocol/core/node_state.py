@@ -287,7 +287,7 @@ class NodeState:
             self._owner.note_clock(was_set)
             self._outbox.note_clock(now_us)
             if (loss_stamp := self._outbox.take_restore_bound(now_us)) is not None:
-                self._owner.report_loss(loss_stamp, now_us)
+                self._write_loss(loss_stamp, now_us)
             self._update_unacknowledged()
         return jump_us
 
@@ -335,6 +335,8 @@ class NodeState:
             if record.owner == self._context.address:
                 self._outbox.confirm_deliveries(record)
         is_new = self.store.get_record(record.key) != old
+        if record.owner == self._context.address and is_new and not isinstance(record, Receipt):
+            self._lower_intact_stamp(now_us)
         if record.owner == self._context.address or (is_new and self._pending_receipts):
             self._update_unacknowledged()
         if isinstance(record, Message):
@@ -484,8 +486,21 @@ class NodeState:
         if is_new := loss is None or loss.stamp < recovered_stamp:
             self._owner.has_lost_disk = True
             bound = self._outbox.compute_loss_bound(recovered_stamp, now_us)
-            self._owner.report_loss(bound, now_us)
+            self._write_loss(bound, now_us)
         return is_new
+
+    def _write_loss(self, stamp: int, now_us: int) -> None:
+        self._owner.report_loss(stamp, self._outbox.find_intact_stamp(stamp), now_us)
+
+    def _lower_intact_stamp(self, now_us: int) -> None:
+        """Call this after an own message or loss cell is merged, which may disprove the value."""
+        loss = self._owner.get_cell(LOSS)
+        if (
+            loss
+            and loss.value
+            and (stamp := self._outbox.find_intact_stamp(loss.value)) != loss.value
+        ):
+            self._owner.report_loss(loss.stamp, stamp, now_us)
 
     def _merge_signed_cell(
         self, cell: Cell, created_us: int, now_us: int, is_written_here: bool
@@ -542,7 +557,7 @@ class NodeState:
         if loss := self._owner.get_cell(LOSS):
             stamp = self._outbox.find_unproven_eviction()
             if stamp is not None and stamp > loss.stamp:
-                self._owner.report_loss(stamp, now_us)
+                self._write_loss(stamp, now_us)
 
     def _publish_record(self, record: Receipt | Cell) -> None:
         """A fork cell needs no acknowledgement: each node that holds both branches makes one."""

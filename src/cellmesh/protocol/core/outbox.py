@@ -221,13 +221,19 @@ class Outbox:
 
         A lost disk's messages can rank between the two, so that readers see no full ring above it.
         """
-        stamps = (
-            each.stamp
-            for each in self._ring.values()
-            for link in (*each.links, *[(each.session_id, each.number - 1)][: each.skip_count])
-            if link not in self._ring
-            and not self._store.is_below_ring(each._replace(session_id=link[0], number=link[1]))
-        )
+        messages = filter(self._lacks_predecessor, self._ring.values())
+        return max((each.stamp for each in messages), default=None)
+
+    def find_intact_stamp(self, max_stamp: int) -> int | None:
+        """Return the highest stamp, up to `max_stamp`, up to which the ring is known to be whole.
+
+        Readers wait without a timeout for whatever a message up to that stamp links to.
+        """
+        for message in self._ring.values():
+            is_header = message.body is None and message.link not in self._sent
+            if is_header or self._lacks_predecessor(message):
+                max_stamp = min(max_stamp, message.stamp - 1)
+        stamps = (each.stamp for each in self._ring.values() if 0 < each.stamp <= max_stamp)
         return max(stamps, default=None)
 
     def note_clock(self, now_us: int) -> None:
@@ -254,6 +260,14 @@ class Outbox:
 
     def _get_id(self, link: Link) -> MessageId:
         return MessageId(self._context.address, *link)
+
+    def _lacks_predecessor(self, message: Message) -> bool:
+        skipped = [(message.session_id, message.number - 1)][: message.skip_count]
+        return any(
+            link not in self._ring
+            and not self._store.is_below_ring(message._replace(session_id=link[0], number=link[1]))
+            for link in (*message.links, *skipped)
+        )
 
     def _iterate_sent(self, state: WriteState) -> Iterator[Message]:
         messages = (self._ring[link] for link, sent in self._sent.items() if sent.state is state)

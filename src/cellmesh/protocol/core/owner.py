@@ -160,9 +160,9 @@ class Owner:
             own.provisional_write = ProvisionalWrite(session_id, write_count)
         return self._set_cell(kind, own, now_us, False)
 
-    def report_loss(self, stamp: int, now_us: int) -> None:
-        """Publish that own messages up to `stamp` may be lost. The stamp is no time of a write."""
-        self._set_cell(LOSS, OwnCell(stamp, None, stamp, True, None), now_us, False)
+    def report_loss(self, stamp: int, intact_stamp: int | None, now_us: int) -> None:
+        """Publish that own messages above `intact_stamp` and up to `stamp` may be lost."""
+        self._set_cell(LOSS, OwnCell(stamp, intact_stamp, stamp, True, None), now_us, False)
 
     def end_session(self, now_us: int) -> None:
         min_stamp = 1 + max((own.stamp for own in self._own.values()), default=0)

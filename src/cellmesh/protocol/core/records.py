@@ -34,7 +34,9 @@ END = 5
 MEMBER = 6  # A walk-in's identity: (name, kind, channels, public key).
 SITE = 7  # Where a repeater stands, in units of `SITE_UNIT_M`.
 FORK = 8  # Any node writes it: the session, and the stamp, of a message that revealed a lost disk.
-LOSS = 9  # The owner may lack its own messages up to this stamp. It has no value.
+# The owner may lack its own messages up to this stamp. The value is None, or a stamp that is not
+# higher: the owner holds the predecessors of each of its messages up to that one.
+LOSS = 9
 # The administrator writes these two about their owner. Each value ends with the signature.
 ROSTER = 10  # (names, channels, (name, kind, public key) unless it is on the provisioned roster)
 REVOCATION = 11  # (revoked addresses, seconds until the next network key, its encrypted secret)
@@ -70,7 +72,9 @@ class Cell(NamedTuple):
 
     @property
     def order(self) -> tuple[int, ...]:
-        """Equal stamps need a lost disk. The fingerprint then breaks the tie."""
+        """Equal stamps need a lost disk. The fingerprint breaks the tie, or the greater loss."""
+        if self.kind == LOSS:
+            return self.stamp, -(self.value or 0)
         return self.stamp, _hash_fields(self) >> 32
 
 

@@ -130,7 +130,7 @@ def write_value(writer: BitWriter, kind: int, value: Any) -> None:
         writer.write_signed(temperature_c - TYPICAL_TEMPERATURE_C, 4)
     elif kind == FORK:
         writer.write_bits(value, SESSION_ID_BITS)
-    elif kind != LOSS:
+    else:
         write_text(writer, value)
 
 
@@ -143,8 +143,8 @@ def read_value(reader: BitReader, kind: int) -> Any:
         if battery_percent > 100 or not MIN_TEMPERATURE_C <= temperature_c <= MAX_TEMPERATURE_C:
             raise MalformedFrameError(f"{battery_percent=} or {temperature_c=} is out of range")
         return pack_telemetry(battery_percent, temperature_c)
-    if kind in (FORK, LOSS):
-        return reader.read_bits(SESSION_ID_BITS) if kind == FORK else None
+    if kind == FORK:
+        return reader.read_bits(SESSION_ID_BITS)
     return read_text(
         reader, MAX_DISPLAY_NAME_SIZE_BYTES if kind == IDENTITY else MAX_STATUS_SIZE_BYTES
     )
@@ -162,6 +162,9 @@ def _write_cell(writer: BitWriter, network: Network, cell: Cell, context: Record
         write_call(writer, cell.value, context.session_id)
     elif cell.kind == CALL_LOG:
         write_call_log(writer, cell.value, cell.stamp)
+    elif cell.kind == LOSS:
+        if writer.write_flag(cell.value is not None):
+            _write_stamp(writer, cell.value, cell.stamp)
     elif cell.kind == END:
         if not writer.write_flag(cell.value is not None):
             return
@@ -187,6 +190,8 @@ def _read_cell(reader: BitReader, network: Network, context: RecordContext) -> C
         return Cell(owner, kind, stamp, read_call(reader, context.session_id))
     if kind == CALL_LOG:
         return Cell(owner, kind, stamp, read_call_log(reader, stamp))
+    if kind == LOSS:
+        return Cell(owner, kind, stamp, _read_stamp(reader, stamp) if reader.read_flag() else None)
     if kind != END:
         return Cell(owner, kind, stamp, read_value(reader, kind))
     if not reader.read_flag():
