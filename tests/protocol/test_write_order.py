@@ -176,7 +176,9 @@ def test_restored_write_without_a_clock_or_contact_yields_to_its_successor(
         mesh.advance(isolation_s)
         mesh.apply_action("heal")
         mesh.advance(240)
-        assert read_values(mesh, expected.kind) == {expected.value}
+        assert read_values(mesh, expected.kind, ("ana", "ridge", "cho")) == {expected.value}
+        view = mesh.get_owner("ben", "ana")  # A wiped reader withholds a text that is a guess.
+        assert (view.last_known | view.cells)[expected.kind].copy.value == expected.value
     assert mesh.finish().violations == []
 
 

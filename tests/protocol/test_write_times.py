@@ -119,16 +119,6 @@ def check_later_status(owner, reader):
 
 
 @mark_open_bug(EarlierWriteShownError)
-def test_wiped_reader_does_not_show_a_status_that_its_owner_has_adopted(ana, ben, cho):
-    cho.merge_records(ana.write_status("earlier"))
-    ana.write_status("later")
-    ben.receive_all(ana)
-    ana.wipe().receive_all(cho)
-    exchange_statuses(ana, ben.wipe())
-    check_later_status(ana, ben)
-
-
-@mark_open_bug(EarlierWriteShownError)
 def test_later_status_of_two_lost_disks_wins_although_it_is_only_seconds_later(ana, ben, cho):
     ana.timeline.advance(60)
     cho.merge_records(ana.write_status("earlier"))

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from cellmesh.analysis.checks.gone import GoneChecker
+from cellmesh.analysis.checks.guesses import GuessIndex
 from cellmesh.analysis.checks.holders import HeldCopyChecker
 from cellmesh.analysis.checks.readers import ShownCopyChecker
 from cellmesh.analysis.checks.stuck import list_outdated_periods
@@ -54,6 +55,7 @@ class ReaderPass:
         self._copy_checker = ShownCopyChecker(run)
         self._held_copy_checker = HeldCopyChecker(run)
         self._gone_checker = GoneChecker(run)
+        self._guesses = GuessIndex(run)
         self.sampler = StalenessSampler(run)
         self.periods = list_quiet_periods(run)
 
@@ -89,9 +91,10 @@ class ReaderPass:
         self._copy_checker.check_reader(view, copies, totals.log)
         self._held_copy_checker.check_reader(view, copies, totals.log)
         self._gone_checker.check_reader(view, pairs, totals.log)
-        totals.outdated_periods.append(list_outdated_periods(run, view, pairs.connected))
+        answers = self._guesses.add_withheld_guesses(view, copies)
+        totals.outdated_periods.append(list_outdated_periods(run, answers, pairs.connected))
         self.sampler.sample_reader(view, pairs.settled, totals.samples)
-        totals.lags.append([p.find_reader_lags(view, pairs.established) for p in self.periods])
+        totals.lags.append([p.find_reader_lags(answers, pairs.established) for p in self.periods])
         totals.map_fills_s += measure_map_fills_s(run, view, pairs.connected)
         np.minimum.at(totals.first_held_us, view.held_ranks, view.held_times_us)
         # Each cell's first row is its missing rank, and every later increase is a new version.

@@ -92,18 +92,26 @@ def are_later_writes_lost(run: Run, view: ReaderView, row: int) -> bool:
     )
 
 
+def list_adopted_ranks(run: Run) -> list[int]:
+    """Return the stores in which an owner took a write of its own that its disk lacked."""
+    versions, ranks = run.versions, []
+    for rank in np.flatnonzero(versions.origin_version_ids != NULL).tolist():
+        owner, time_us = int(versions.cells[rank]) // KIND_COUNT, int(versions.stored_us[rank])
+        if run.disks.has_lost_disk(owner, 0, time_us) and not _has_inherited_write(
+            run, owner, versions.write_ranks[rank], time_us, before_rank=rank
+        ):
+            ranks.append(rank)
+    return ranks
+
+
 class InboxExemptions:
     def __init__(self, run: Run) -> None:
         self._run = run
         # By owner: when it stored a write of its own that its disk lacked, and so knew of a loss.
         self._adopted_us: defaultdict[int, list[int]] = defaultdict(list)
-        versions = run.versions
-        for rank in np.flatnonzero(versions.origin_version_ids != NULL).tolist():
-            owner, time_us = int(versions.cells[rank]) // KIND_COUNT, int(versions.stored_us[rank])
-            if run.disks.has_lost_disk(owner, 0, time_us) and not _has_inherited_write(
-                run, owner, versions.write_ranks[rank], time_us, before_rank=rank
-            ):
-                self._adopted_us[owner].append(time_us)
+        for rank in list_adopted_ranks(run):
+            owner = int(run.versions.cells[rank]) // KIND_COUNT
+            self._adopted_us[owner].append(int(run.versions.stored_us[rank]))
 
     def classify_overtaking(self, delivery: LateDelivery) -> ViolationKind:
         event, message, later_messages, overtaken_us, _, resets = delivery

@@ -1,5 +1,7 @@
 """What one reader showed for each cell over time."""
 
+import copy
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -101,6 +103,24 @@ class ReaderView:
             self.is_recorded = np.insert(self.is_recorded, rows + 1, False)
             self._ends_us = self._compute_ends_us()
         self._sort_keys = combine_keys(self.cells, self.times_us)
+
+    def fill_periods(
+        self, periods: Iterable[tuple[int, int, int]], versions: VersionIndex
+    ) -> "ReaderView":
+        """Return a copy that shows each (rank, start_us, end_us). Its rank stays until a reset."""
+        view = copy.copy(self)
+        for rank, start_us, end_us in periods:
+            cell = versions.cells[rank]
+            row = view.find_rows(np.array([cell]), np.array([start_us]))[0] + 1
+            view.cells = np.insert(view.cells, row, cell)
+            view.ranks = np.insert(view.ranks, row, rank)
+            view.times_us = np.insert(view.times_us, row, start_us)
+            view.is_recorded = np.insert(view.is_recorded, row, False)
+            is_inside = (view.times_us > start_us) & (view.times_us < end_us)
+            view.ranks[(view.cells == cell) & is_inside] = rank
+            view._sort_keys = combine_keys(view.cells, view.times_us)
+        view._ends_us = view._compute_ends_us()
+        return view
 
     def _compute_ends_us(self) -> Integers:
         ends_us = np.append(self.times_us[1:], NEVER_US)

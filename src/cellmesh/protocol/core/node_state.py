@@ -460,6 +460,8 @@ class NodeState:
             self.store.store_cell(cell)
             if kind == FORK and owner != self._context.address:
                 self._inbox.note_fork(cell)
+            elif kind == LOSS:
+                self.presence.note_loss(owner, now_us)
             elif kind == MEMBER and not self.directory.is_on_roster(owner):
                 is_first = self.directory.get_member(owner) is None
                 self.presence.note_alive((owner,), created_us, now_us)

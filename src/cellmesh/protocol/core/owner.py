@@ -249,8 +249,15 @@ class Owner:
             min(mesh_us, now_us + offset_us) // TICK_US,
             (self.get_cell(POSITION), self.get_cell(TELEMETRY)),
             (written_us[POSITION][address] + offset_us, written_us[TELEMETRY][address] + offset_us),
-            compute_row_hash(self._store.list_text_cells(address)) if form is Form.FULL else 0,
+            self._compute_row_hash() if form is Form.FULL else 0,
         )
+
+    def _compute_row_hash(self) -> int:
+        texts = self._store.list_text_cells(self._address)
+        if LOSS not in self._own:
+            return compute_row_hash(texts)
+        kinds = [each.kind for each in texts if each and self._own[each.kind].is_adopted]
+        return compute_row_hash(texts, kinds)
 
     def _build_end_value(self, now_us: int) -> tuple[Any, ...]:
         """The notice must fit into a report, so it omits an old cell that another node holds."""

@@ -2,8 +2,9 @@
 
 A cell is readable while its owner is alive and it is vouched for: it, or an earlier version, is
 proven to have been its owner's newest at a recent time after this node's boot. It is then not older
-than anything that this node showed before, whatever happened to its disk. Any other stored cell is
-`last_known`. All times are lower bounds on the monotonic clock.
+than anything that this node showed before, whatever happened to its disk. An owner's guess is an
+exception: see `shown_texts.py`. Any other stored cell is `last_known`. All times are lower bounds
+on the monotonic clock.
 """
 
 from collections.abc import Iterable, Sequence
@@ -17,17 +18,24 @@ from cellmesh.protocol.core.records import (
     BASIC_KINDS,
     CLIENT_KINDS,
     END,
+    LOSS,
     POSITION,
     ROW_KINDS,
     TELEMETRY,
     Cell,
     create_copy,
     is_newer_cell,
+    is_urgent,
     list_last_cells,
 )
 from cellmesh.protocol.core.rows import FULL_FORM, TICK_MS, TICK_US, Form, Row, build_row
+from cellmesh.protocol.core.shown_texts import ShownTexts
 from cellmesh.protocol.core.store import RecordStore
-from cellmesh.protocol.core.text_hashes import TEXT_KINDS_MASK, compute_named_mask
+from cellmesh.protocol.core.text_hashes import (
+    TEXT_KINDS_MASK,
+    compute_named_mask,
+    list_guessed_cells,
+)
 from cellmesh.protocol.effects import GoneWithdrawn, OwnerGone
 from cellmesh.protocol.interface import CellView, OwnerState, OwnerView
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT, Member
@@ -75,6 +83,7 @@ class Presence:
         self._vouched_masks = [0] * MAX_NODE_COUNT  # By owner, a bit for each kind.
         self._is_live = [False] * MAX_NODE_COUNT  # It has recent evidence, and no end in force.
         self._ends = Ends(context, clock, store)
+        self._shown_texts = ShownTexts(context)
         self._gone: set[int] = set(context.load_record(GONE_KEY, ()))
         # When the timeout of an owner without evidence started, if not at the boot.
         self._silences_us: dict[int, int] = {}
@@ -119,6 +128,10 @@ class Presence:
             elapsed_us = is_heard * min(max(0, GONE_TIMEOUT_US - self.catch_up_us), now_us)
             self._silences_us[address], self._is_live[address] = now_us - elapsed_us, False
         self._context.effects.changed_owners.append(address)
+        self._review_owner(address, now_us)
+
+    def note_loss(self, address: int, now_us: int) -> None:
+        """Take an owner's loss cell, with which its held row may name the text cells."""
         self._review_owner(address, now_us)
 
     def merge_cell(self, cell: Cell, written_us: int, now_us: int) -> bool:
@@ -284,7 +297,8 @@ class Presence:
         if cell.kind in ROW_KINDS:
             return DISTANT_PAST_US
         address, texts = cell.owner, self._store.list_text_cells(cell.owner, cell)
-        is_named = compute_named_mask(texts, self._text_hashes[address]) >> cell.kind & 1
+        has_loss = self._store.cells[LOSS][address] is not None
+        is_named = compute_named_mask(texts, self._text_hashes[address], has_loss) >> cell.kind & 1
         return self._proofs_us[TELEMETRY][address] if is_named else DISTANT_PAST_US
 
     def _is_replacement(self, cell: Cell, named_us: int, now_us: int) -> bool:
@@ -332,6 +346,7 @@ class Presence:
             copy = create_copy(self._context.network, cell)
             if self._vouched_masks[address] >> kind & 1:
                 effects.shown_copies.append(copy)
+                self._shown_texts.add_cell(cell)
                 return
             effects.held_copies.append(copy)
         effects.changed_owners.append(address)
@@ -366,7 +381,7 @@ class Presence:
         proof_us = self._proofs_us[kind][address]
         if kind in ROW_KINDS:
             proof_us -= (proof_us + offset_us) % TICK_US  # As stamps of that kind are rounded.
-        elif self._compute_named_mask(address) >> kind & 1:
+        elif self._compute_named_mask(address, self._text_hashes[address]) >> kind & 1:
             proof_us = max(proof_us, self._proofs_us[TELEMETRY][address])
         if time_us < proof_us:
             self._min_proofs_us[address, kind] = proof_us + 1
@@ -397,11 +412,26 @@ class Presence:
         return is_new
 
     def _has_texts(self, address: int, text_hash: int) -> bool:
-        texts = self._store.list_text_cells(address)
-        return compute_named_mask(texts, text_hash) == TEXT_KINDS_MASK
+        return self._compute_named_mask(address, text_hash) == TEXT_KINDS_MASK
 
-    def _compute_named_mask(self, address: int) -> int:
-        return compute_named_mask(self._store.list_text_cells(address), self._text_hashes[address])
+    def _compute_named_mask(self, address: int, text_hash: int) -> int:
+        has_loss = self._store.cells[LOSS][address] is not None
+        return compute_named_mask(self._store.list_text_cells(address), text_hash, has_loss)
+
+    def _compute_withheld_mask(self, address: int, is_ending: bool) -> int:
+        """Return a bit for each guess of which an earlier disk may have shown a later version.
+
+        An end has no code, so any cell up to the loss may be a guess. A call is never withheld.
+        """
+        if (loss := self._store.cells[LOSS][address]) is None:
+            return 0
+        texts = self._store.list_text_cells(address)
+        guesses = list_guessed_cells(texts, self._text_hashes[address])
+        if is_ending:
+            guesses = [each for each in texts if each and each.stamp <= loss.stamp]
+        boot_stamp = self._clock.offset_us // MILLISECOND_US
+        mask = sum(1 << x.kind for x in guesses if x.stamp < boot_stamp and not is_urgent(x))
+        return mask & ~self._shown_texts.get_mask(address)
 
     def _get_silence_start_us(self, address: int) -> int:
         """A restarted node may have heard the owner just before it stopped."""
@@ -461,7 +491,11 @@ class Presence:
         if end and end.value and not is_ending:  # It has booted again.
             since_us = max(since_us, self._ends.get_earliest_time_us(end) + SECOND_US)
         has_full_row = mask != ALL_KINDS_MASK and proofs_us[TELEMETRY][address] >= since_us
-        text_mask = self._compute_named_mask(address) if has_full_row else 0
+        text_mask = (
+            self._compute_named_mask(address, self._text_hashes[address]) if has_full_row else 0
+        )
+        if text_mask:
+            text_mask &= ~self._compute_withheld_mask(address, is_ending)
         self._vouched_masks[address] |= text_mask  # It also covers the place cells that are absent.
         for kind in self._store.list_client_kinds(address):
             if mask >> kind & 1:
@@ -477,6 +511,7 @@ class Presence:
                 proofs_us[kind][address] = proof_us  # The telemetry's may be revoked.
                 if cell := self._store.cells[kind][address]:
                     effects.shown_copies.append(create_copy(self._context.network, cell))
+                    self._shown_texts.add_cell(cell)
         if not mask and self._vouched_masks[address]:
             self._silences_us.pop(address, None)  # A shown walk-in times out by its evidence.
             effects.changed_owners.append(address)

@@ -1,0 +1,126 @@
+"""A reader whose disk may lack what it has shown withholds a value that its owner has adopted."""
+
+import msgspec
+import pytest
+
+from cellmesh.node.writes import StatusWrite
+from cellmesh.protocol.core.outbox import RESTORED_KEY
+from cellmesh.protocol.core.presence import Presence
+from cellmesh.protocol.core.records import EMERGENCY, END, IDENTITY, LOSS, POSITION, STATUS
+from cellmesh.protocol.core.rows import Form
+from cellmesh.protocol.values import PLACE_KINDS
+from tests.support.open_bugs import check_limit, expect_miss
+
+
+def write_cell(owner, kind, value):
+    owner.timeline.advance(40)
+    owner.state.write_cell(kind, value, owner.now_us)
+    return owner.get_cell(owner, kind)
+
+
+def read_cells(reader, owner):
+    """Return the readable values and the last known ones, by kind."""
+    for _ in range(2):
+        owner.timeline.advance(30)
+        reader.receive_all(owner)
+    view = reader.view_owner(owner)
+    groups = (view.cells, view.last_known)
+    return tuple({kind: each.copy.value for kind, each in cells.items()} for cells in groups)
+
+
+def adopt_earlier_value(owner, reader, kind, values=("earlier", "later")):
+    """Return the reader's disk from before it showed the later value."""
+    earlier = write_cell(owner, kind, values[0])
+    assert kind in read_cells(reader, owner)[0]
+    snapshot = reader.take_snapshot()
+    write_cell(owner, kind, values[1])
+    reader.receive_all(owner)
+    owner.wipe().merge_records(earlier)
+    return snapshot
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("kind", [STATUS, IDENTITY, PLACE_KINDS[3]])
+def test_reader_with_a_lost_disk_withholds_a_guess_until_it_is_written(ana, ben, kind, is_restored):
+    snapshot = adopt_earlier_value(ana, ben, kind)
+    ben.restart(snapshot | {RESTORED_KEY: msgspec.msgpack.encode(True)} if is_restored else {})
+    assert read_cells(ben, ana) == ({}, {kind: "earlier"})
+    ana.restart()
+    assert read_cells(ben.restart(), ana) == ({}, {kind: "earlier"})
+    write_cell(ana, kind, "earlier")
+    assert read_cells(ben.restart(), ana) == ({kind: "earlier"}, {})
+
+
+def test_reader_that_has_kept_its_disk_shows_a_guess(ana, ben):
+    adopt_earlier_value(ana, ben, STATUS)
+    ana.receive_all(ben)
+    assert read_cells(ben.restart(), ana) == ({STATUS: "later"}, {})
+
+
+def test_wiped_reader_shows_what_the_owner_has_written_since_its_loss(ana, ben):
+    guesses = [write_cell(ana, kind, "guess") for kind in (IDENTITY, PLACE_KINDS[5])]
+    ana.wipe()
+    for kind in (STATUS, PLACE_KINDS[2], PLACE_KINDS[9]):
+        write_cell(ana, kind, "new")
+    ana.merge_records(*guesses)
+    cells, last_known = read_cells(ben.wipe(), ana)
+    assert cells == dict.fromkeys((STATUS, PLACE_KINDS[2], PLACE_KINDS[9]), "new")
+    assert last_known == dict.fromkeys((IDENTITY, PLACE_KINDS[5]), "guess")
+
+
+def test_wiped_reader_shows_an_adopted_call(ana, ben):
+    ana.state.write_emergency("trapped", ana.now_us)
+    call = ana.get_cell(ana, EMERGENCY)
+    ana.wipe().merge_records(call)
+    assert read_cells(ben.wipe(), ana) == ({EMERGENCY: call.value}, {})
+
+
+def test_row_with_a_guess_proves_the_other_cells_once_the_loss_cell_arrives(ana, ben):
+    guess = write_cell(ana, IDENTITY, "guess")
+    status = write_cell(ana.wipe(), STATUS, "new")
+    ana.merge_records(guess)
+    ben.wipe().timeline.advance(60)
+    ben.synchronize_clocks(ana)
+    assert ben.receive_frame(ana, [guess, status], [(ana, Form.FULL)])
+    assert ben.view_owner(ana).cells == {}
+    ben.merge_records(ana.get_cell(ana, LOSS))
+    assert list(ben.view_owner(ana).cells) == [STATUS]
+
+
+def test_shutdown_notice_proves_no_guess(ana, ben):
+    adopt_earlier_value(ana, ben, STATUS)
+    read_cells(ben.wipe(), ana)
+    ben.shown_copies.clear()
+    ana.timeline.advance(60)
+    ana.state.end_session(ana.now_us)
+    assert ben.receive_frame(ana, [ana.get_cell(ana, END)])
+    assert ben.view_owner(ana).has_shut_down
+    assert ben.shown_copies == []
+
+
+@expect_miss("journal/bug-earlier-write-wins-after-lost-disk.md")
+def test_wiped_reader_does_not_show_a_position_that_its_owner_has_adopted(ana, ben):
+    adopt_earlier_value(ana, ben, POSITION, ((1, 1), (2, 2)))
+    cells, last_known = read_cells(ben.wipe(), ana)
+    assert POSITION in cells | last_known
+    check_limit([len(cells)], 0, 1)
+
+
+@pytest.mark.parametrize("is_owner_wiped", [False, True])
+def test_checker_expects_last_known_only_for_a_guess(start_mesh, monkeypatch, is_owner_wiped):
+    """Without `is_owner_wiped`, a planted bug makes the reader withhold the status."""
+    mesh = start_mesh(duration_s=1500)
+    mesh.write_cell("ana", StatusWrite("at the gate"))
+    mesh.advance(60)
+    for name in ["ana"] * is_owner_wiped + ["ben"]:
+        for action in ("crash", "wipe", "start"):
+            mesh.apply_action(action, [name])
+        if not is_owner_wiped:
+            monkeypatch.setattr(Presence, "_compute_withheld_mask", lambda *_: 1 << STATUS)
+        mesh.advance(120)
+    assert mesh.get_owner("ben", "ana").last_known[STATUS].copy.value == "at the gate"
+    assert mesh.read_cell("cho", "ana", STATUS).value == "at the gate"
+    result = mesh.finish()
+    assert result.violations == []
+    is_converged = result.summary["quiet_periods"][-1]["convergence_s"] is not None
+    assert (is_converged, not result.stuck_copies) == (is_owner_wiped, is_owner_wiped)
