@@ -109,7 +109,7 @@ def _measure_cell_convergence(index: RecordIndex, timing: Timing) -> None:
     final_versions: dict[str, list[Version | None]] = {}
     for node in index.node_names:
         for _, views in index.iterate_polls(node):
-            final_versions[node] = _list_versions(index, views[node], True)
+            final_versions[node] = _list_versions(index, views[node], node)
     for reader in index.node_names:
         delays_s = dict.fromkeys(final_versions, math.inf)
         poll_count = 0
@@ -118,7 +118,7 @@ def _measure_cell_convergence(index: RecordIndex, timing: Timing) -> None:
                 continue
             poll_count += 1
             for owner, expected in final_versions.items():
-                is_current = _list_versions(index, views.get(owner), owner == reader) == expected
+                is_current = _list_versions(index, views.get(owner), reader) == expected
                 delay_s = min(delays_s[owner], read.start_s - quiet_s)
                 delays_s[owner] = delay_s if is_current else math.inf
         if poll_count > 1:
@@ -130,14 +130,19 @@ def _measure_cell_convergence(index: RecordIndex, timing: Timing) -> None:
             _add_convergence_finding(timing, reader, quiet_s, delays_s[owner], f"{owner}'s cells")
 
 
-def _list_versions(index: RecordIndex, view: NodeView | None, is_own: bool) -> list[Version | None]:
-    """What an owner has adopted is only last known to it, as is a call that withholds a clear."""
-    has_lost_disk = view is not None and index.has_lost_disk(view.name, 0)
-    is_own &= has_lost_disk
-    has_call = view is not None and has_lost_disk and any(call.active for call in view.calls)
+def _list_versions(index: RecordIndex, view: NodeView | None, reader: str) -> list[Version | None]:
+    """What an owner has adopted is only last known to it, and a text to a reader with a lost disk.
+
+    So is a call that withholds a clear.
+    """
+    stored_names: set[str] = set()
+    if view is not None and index.has_lost_disk(view.name, 0):
+        if index.has_lost_disk(reader, 0):
+            stored_names |= set(CELL_NAMES) - ({"position", "telemetry"} if view.name != reader else set())
+        if any(call.active for call in view.calls):
+            stored_names.add("emergency")
     cells = (
-        (get_stored_cell if is_own or (has_call and name == "emergency") else get_cell)(view, name)
-        for name in CELL_NAMES
+        (get_stored_cell if name in stored_names else get_cell)(view, name) for name in CELL_NAMES
     )
     return [cell.version if cell else None for cell in cells]
 

@@ -51,6 +51,8 @@ class History:
         self.delivered_ids = set()  # To any disk.
         self.copied_ids = set()  # With their body, to another node.
         self.lost_disk_names = set()
+        self.has_restored_disk = False
+        self.status_readers = set()  # Those whose present disk has shown a status.
 
     def run_action(self):
         actions = [self.write_cell, self.send_message, self.pass_frame] * 2
@@ -140,6 +142,8 @@ class History:
         self.restart_node(name, records)
         self.inboxes[name] = list(inbox)
         self.lost_disk_names.add(name)
+        self.status_readers.discard(name)
+        self.has_restored_disk |= is_restored
 
     def check_nodes(self):
         for name, node in reversed(self.nodes.items()):  # The owner's events depend on the others'.
@@ -166,9 +170,16 @@ class History:
                     self.copied_values.add(cell.copy.value)
 
     def check_shown_copy(self, name, copy):
-        """A version may go back only if both its owner and the reader have lost it."""
+        """A version may go back only if both its owner and the reader have lost it.
+
+        A status also needs a restore, since an empty disk adopts or withholds it as a guess.
+        """
         index, key = self.writes[copy.value][0], (name, copy.kind)
-        assert index >= self.shown_indexes.get(key, 0) or {"ana", name} <= self.lost_disk_names, key
+        may_go_back = {"ana", name} <= self.lost_disk_names
+        if copy.kind == CellKind.STATUS:
+            may_go_back &= self.has_restored_disk
+            self.status_readers.add(name)
+        assert index >= self.shown_indexes.get(key, 0) or may_go_back, key
         self.shown_indexes[key] = index
 
     def check_event(self, name, event):
@@ -249,8 +260,11 @@ class History:
         self.exchange_all()
         for name, node in self.nodes.items():
             view = node.view_owner(self.owner)
-            # An owner lists what it has adopted as last known.
+            # An owner lists what it has adopted as last known, and so does a status's new reader.
             adopted = view.last_known if node is self.owner and name in self.lost_disk_names else {}
+            is_guess = CellKind.STATUS in self.owner.view_owner(self.owner).last_known
+            if is_guess and node is not self.owner and name not in self.status_readers:
+                adopted = {k: cell for k, cell in view.last_known.items() if k == CellKind.STATUS}
             assert (view.state, view.last_known) == (OwnerState.ALIVE, adopted), name
             cells = {**adopted, **view.cells}
             indexes = {kind: self.writes[cell.copy.value][0] for kind, cell in cells.items()}

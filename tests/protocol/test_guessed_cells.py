@@ -81,7 +81,8 @@ def test_row_with_a_guess_proves_the_other_cells_once_the_loss_cell_arrives(ana,
     ana.merge_records(guess)
     ben.wipe().timeline.advance(60)
     ben.synchronize_clocks(ana)
-    assert ben.receive_frame(ana, [guess, status], [(ana, Form.FULL)])
+    ben.merge_records(guess, status)
+    assert ben.receive_frame(ana, [], [(ana, Form.FULL)])
     assert ben.view_owner(ana).cells == {}
     ben.merge_records(ana.get_cell(ana, LOSS))
     assert list(ben.view_owner(ana).cells) == [STATUS]

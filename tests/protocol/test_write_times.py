@@ -8,8 +8,8 @@ from cellmesh.protocol.values import PLACE_KINDS
 HOUR_S = 3600
 
 
-class EarlierWriteShownError(Exception):
-    """A reader shows a write that a later one has replaced."""
+class EarlierWriteStoredError(Exception):
+    """A cell holds a write that a later one has replaced."""
 
 
 class PlaceLostError(Exception):
@@ -108,18 +108,7 @@ def test_owner_does_not_show_an_undated_status_that_has_displaced_another(ana, b
     assert STATUS in ana.view_owner(ana).cells
 
 
-def check_later_status(owner, reader):
-    """Whichever status wins, the owner must not show the earlier one."""
-    own_cell = owner.view_owner(owner).cells.get(STATUS)
-    assert own_cell is None or own_cell.copy.value == "later"
-    cell = reader.view_owner(owner).cells.get(STATUS)
-    if cell is not None and cell.copy.value != "later":
-        assert cell.copy.value == "earlier"
-        raise EarlierWriteShownError
-
-
-@mark_open_bug(EarlierWriteShownError)
-def test_later_status_of_two_lost_disks_wins_although_it_is_only_seconds_later(ana, ben, cho):
+def lose_two_disks_within_seconds(ana, ben, cho):
     ana.timeline.advance(60)
     cho.merge_records(ana.write_status("earlier"))
     ana.timeline.advance(2)
@@ -128,12 +117,9 @@ def test_later_status_of_two_lost_disks_wins_although_it_is_only_seconds_later(a
     ben.receive_all(ana.restart())
     ana.wipe().receive_all(ben)
     ana.receive_all(cho)
-    exchange_statuses(ana, ben)
-    check_later_status(ana, ben)
 
 
-@mark_open_bug(EarlierWriteShownError)
-def test_undated_status_yields_to_its_successor_after_its_receipt_has_left_the_ring(ana, ben):
+def restore_undated_status_of_five_boots_ago(ana, ben, _):
     ana.wall_clock_error_s = None
     ana.wipe().write_status("earlier")
     snapshot = ana.take_snapshot()
@@ -141,8 +127,33 @@ def test_undated_status_yields_to_its_successor_after_its_receipt_has_left_the_r
         ana.restart().write_status("later")
         exchange_statuses(ana, ben)
         ana.context.flush_deferred_records()  # So that the next boot sends no receipt again.
-    exchange_statuses(ana.restart(snapshot), ben)
-    check_later_status(ana, ben)
+    ana.restart(snapshot)
+
+
+UNORDERED_HISTORIES = [lose_two_disks_within_seconds, restore_undated_status_of_five_boots_ago]
+
+
+@pytest.mark.parametrize("play_history", UNORDERED_HISTORIES)
+def test_no_node_shows_an_earlier_status_that_nothing_orders(ana, ben, cho, play_history):
+    play_history(ana, ben, cho)
+    assert ben.shown_copies[-1].value == "later"
+    for _ in range(2):
+        exchange_cells(ana, ben)
+        assert ben.shown_copies[-1].value == "later"
+        assert STATUS in ana.view_owner(ana).last_known
+        ben.restart()
+    ana.write_status("again")
+    exchange_cells(ana, ben)
+    assert ben.view_owner(ana).cells[STATUS].copy.value == "again"
+
+
+@mark_open_bug(EarlierWriteStoredError)
+@pytest.mark.parametrize("play_history", UNORDERED_HISTORIES)
+def test_later_status_is_kept_although_nothing_orders_it(ana, ben, cho, play_history):
+    play_history(ana, ben, cho)
+    if (values := exchange_statuses(ana, ben)) != {"later"}:
+        assert values == {"earlier"}
+        raise EarlierWriteStoredError
 
 
 @mark_open_bug(PlaceLostError)
@@ -157,7 +168,7 @@ def test_place_of_a_wiped_owner_does_not_replace_an_unseen_one(ana, ben):
         raise PlaceLostError
 
 
-@mark_open_bug(EarlierWriteShownError)
+@mark_open_bug(EarlierWriteStoredError)
 def test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock(ana, ben):
     ana.wall_clock_error_s = HOUR_S
     ana.wipe()
@@ -172,4 +183,4 @@ def test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock(ana, 
         assert [call.text for call in view.calls if call.is_active] == ["later"]
         assert {**view.last_known, **view.cells}[EMERGENCY].copy.value.endswith("later")
     if ana.get_cell(ana, EMERGENCY).value.endswith("earlier"):
-        raise EarlierWriteShownError
+        raise EarlierWriteStoredError

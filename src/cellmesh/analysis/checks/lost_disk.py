@@ -35,7 +35,7 @@ def _compare_wall_clocks(run: Run, owner: int, first_us: int, second_us: int) ->
     return readings_s[0] > readings_s[1] - CLOCK_RESOLUTION_S
 
 
-def _has_inherited_write(
+def has_inherited_write(
     run: Run, owner: int, write_rank: int, time_us: int, before_rank: int | None = None
 ) -> bool:
     ranks = slice(write_rank, before_rank)
@@ -58,7 +58,7 @@ def is_earlier_write_winner(run: Run, rank: int, displaced_rank: int, time_us: i
         # The owner knows that a write of its current boot is later than one of any other boot.
         if later_us >= run.lifecycle.running.find_starts(owner, time_us) >= 0:
             return False
-    if _has_inherited_write(run, owner, earlier_rank, later_us) or has_raised_epoch(
+    if has_inherited_write(run, owner, earlier_rank, later_us) or has_raised_epoch(
         run, earlier_rank, later_us
     ):
         return False
@@ -67,8 +67,8 @@ def is_earlier_write_winner(run: Run, rank: int, displaced_rank: int, time_us: i
         return bool(is_call)
     is_winner = _compare_wall_clocks(run, owner, earlier_us, later_us)
     if is_winner is None:
-        return _has_inherited_write(run, owner, earlier_rank, time_us) and not (
-            _has_inherited_write(run, owner, later_rank, time_us)
+        return has_inherited_write(run, owner, earlier_rank, time_us) and not (
+            has_inherited_write(run, owner, later_rank, time_us)
         )
     return is_winner
 
@@ -85,7 +85,7 @@ def are_later_writes_lost(run: Run, view: ReaderView, row: int) -> bool:
     return not any(
         write_rank > rank
         or run.disks.is_inherited(view.reader, shown_us, int(view.times_us[row]))
-        or _has_inherited_write(run, owner, write_rank, stored_us)
+        or has_inherited_write(run, owner, write_rank, stored_us)
         for write_rank, shown_us in zip(
             write_ranks[is_later].tolist(), view.times_us[:row][is_later].tolist(), strict=True
         )
@@ -97,7 +97,7 @@ def list_adopted_ranks(run: Run) -> list[int]:
     versions, ranks = run.versions, []
     for rank in np.flatnonzero(versions.origin_version_ids != NULL).tolist():
         owner, time_us = int(versions.cells[rank]) // KIND_COUNT, int(versions.stored_us[rank])
-        if run.disks.has_lost_disk(owner, 0, time_us) and not _has_inherited_write(
+        if run.disks.has_lost_disk(owner, 0, time_us) and not has_inherited_write(
             run, owner, versions.write_ranks[rank], time_us, before_rank=rank
         ):
             ranks.append(rank)

@@ -59,6 +59,7 @@ from cellmesh.protocol.core.records import (
 )
 from cellmesh.protocol.core.roster import Roster
 from cellmesh.protocol.core.rows import TICK_US, Form, Row
+from cellmesh.protocol.core.shown_texts import find_covering_loss
 from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.core.urgency import UrgentLimit
 from cellmesh.protocol.effects import SessionStarted
@@ -399,7 +400,8 @@ class NodeState:
     def list_attachments(self, record: Record) -> tuple[Record, ...]:
         """Return what a node must get together with `record`, and merge before it."""
         if isinstance(record, Cell):
-            return list_cell_receipts(self.store, record)
+            loss = None if is_urgent(record) else find_covering_loss(self.store, record)
+            return *filter(None, [loss]), *list_cell_receipts(self.store, record)
         return () if isinstance(record, Receipt) else list_message_attachments(self.store, record)
 
     def list_missing_messages(self, sender: int, needs_all: bool) -> list[MissingMessages]:

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from cellmesh.protocol.core.call_receipts import list_last_end_receipts
 from cellmesh.protocol.core.records import EMERGENCY, SESSION_ID_BITS, Cell, Receipt, is_urgent
-from cellmesh.protocol.core.store import RecordStore
+from cellmesh.protocol.core.store import CELL_RECEIPT_COUNT, RecordStore
 from cellmesh.protocol.core.write_times import list_time_receipts
 
 
@@ -29,6 +29,10 @@ def is_overwritten(store: RecordStore, owner: int, kind: int, write: Provisional
     receipt = create_overwrite_receipt(owner, kind, write, 0)
     held = store.get_record(receipt.key)
     return isinstance(held, Receipt) and held.last_number >= receipt.last_number
+
+
+def has_full_receipt_ring(store: RecordStore, owner: int, kind: int) -> bool:
+    return len(store.list_receipts(owner, kind + 1)) >= CELL_RECEIPT_COUNT
 
 
 def list_cell_receipts(store: RecordStore, cell: Cell) -> tuple[Receipt, ...]:

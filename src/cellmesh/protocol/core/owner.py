@@ -22,6 +22,7 @@ from cellmesh.protocol.core.clock import MILLISECOND_US, WALL_MARGIN_US, MeshClo
 from cellmesh.protocol.core.overwrites import (
     ProvisionalWrite,
     create_overwrite_receipt,
+    has_full_receipt_ring,
     is_overwritten,
 )
 from cellmesh.protocol.core.records import (
@@ -252,11 +253,18 @@ class Owner:
             self._compute_row_hash() if form is Form.FULL else 0,
         )
 
+    def _is_guess(self, kind: int) -> bool:
+        """An undated value wins as that of the present disk, unless its receipt may be evicted."""
+        own = self._own[kind]
+        return own.is_adopted or (
+            own.is_contested and has_full_receipt_ring(self._store, self._address, kind)
+        )
+
     def _compute_row_hash(self) -> int:
         texts = self._store.list_text_cells(self._address)
         if LOSS not in self._own:
             return compute_row_hash(texts)
-        kinds = [each.kind for each in texts if each and self._own[each.kind].is_adopted]
+        kinds = [each.kind for each in texts if each and self._is_guess(each.kind)]
         return compute_row_hash(texts, kinds)
 
     def _build_end_value(self, now_us: int) -> tuple[Any, ...]:

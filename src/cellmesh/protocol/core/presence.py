@@ -29,13 +29,14 @@ from cellmesh.protocol.core.records import (
     list_last_cells,
 )
 from cellmesh.protocol.core.rows import FULL_FORM, TICK_MS, TICK_US, Form, Row, build_row
-from cellmesh.protocol.core.shown_texts import ShownTexts
+from cellmesh.protocol.core.shown_texts import ShownTexts, find_covering_loss
 from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.core.text_hashes import (
     TEXT_KINDS_MASK,
     compute_named_mask,
     list_guessed_cells,
 )
+from cellmesh.protocol.core.write_times import WRITE_TIME_TOLERANCE_MS
 from cellmesh.protocol.effects import GoneWithdrawn, OwnerGone
 from cellmesh.protocol.interface import CellView, OwnerState, OwnerView
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT, Member
@@ -339,6 +340,7 @@ class Presence:
                 self._revoke_absence_proof(cell)
             elif cell.value != held.value or abs(self._compute_lead_us(cell)) > STAMP_ERROR_US:
                 self._revoke_forked_proof(cell, written_us)  # Else it is the same write, raised.
+                self._revoke_unordered_proof(held, cell, written_us)
             self._received_us[kind][address] = now_us
         self._store.set_cell(cell, written_us)
         effects = self._context.effects
@@ -385,8 +387,24 @@ class Presence:
             proof_us = max(proof_us, self._proofs_us[TELEMETRY][address])
         if time_us < proof_us:
             self._min_proofs_us[address, kind] = proof_us + 1
-            self._proofs_us[kind][address] = DISTANT_PAST_US
-            self._vouched_masks[address] &= ~(1 << kind)
+            self._revoke_proof(cell)
+
+    def _revoke_unordered_proof(self, held: Cell, cell: Cell, written_us: int) -> None:
+        """Withhold a text if it and `held` may be of two lost disks, and nothing orders them."""
+        if (
+            find_covering_loss(self._store, held)
+            and cell.value != held.value
+            and cell.stamp - held.stamp <= WRITE_TIME_TOLERANCE_MS
+            and written_us < self._received_us[cell.kind][cell.owner]
+            and not is_urgent(cell)
+        ):
+            self._revoke_proof(cell)
+            self._shown_texts.remove_cell(held)
+
+    def _revoke_proof(self, cell: Cell) -> None:
+        address, kind = cell[:2]
+        self._proofs_us[kind][address] = DISTANT_PAST_US
+        self._vouched_masks[address] &= ~(1 << kind)
 
     def _prove_full_row(
         self,
@@ -423,14 +441,13 @@ class Presence:
 
         An end has no code, so any cell up to the loss may be a guess. A call is never withheld.
         """
-        if (loss := self._store.cells[LOSS][address]) is None:
+        if self._store.cells[LOSS][address] is None:
             return 0
         texts = self._store.list_text_cells(address)
         guesses = list_guessed_cells(texts, self._text_hashes[address])
         if is_ending:
-            guesses = [each for each in texts if each and each.stamp <= loss.stamp]
-        boot_stamp = self._clock.offset_us // MILLISECOND_US
-        mask = sum(1 << x.kind for x in guesses if x.stamp < boot_stamp and not is_urgent(x))
+            guesses = [each for each in texts if each and find_covering_loss(self._store, each)]
+        mask = sum(1 << each.kind for each in guesses if not is_urgent(each))
         return mask & ~self._shown_texts.get_mask(address)
 
     def _get_silence_start_us(self, address: int) -> int:

@@ -1,15 +1,24 @@
 """Of which text cells this disk has shown a version.
 
-A guess is a version that its owner has adopted after a lost disk, so a later one may exist. A disk
-that has shown the cell holds a version which is at least as new as any that this node has shown.
-Any other disk may have replaced one that showed the later version, so it withholds a guess.
+A guess is a version of which the owner cannot exclude a later one, after a lost disk. A disk that
+has shown the cell holds a version which is at least as new as any that this node has shown. Any
+other disk may have replaced one that showed the later version, so it withholds a guess. So does one
+whose shown version has lost against the guess by less than the error of a stamp.
 """
 
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.core.outbox import RESTORED_KEY
-from cellmesh.protocol.core.records import ROW_KINDS, Cell
+from cellmesh.protocol.core.records import CLIENT_KINDS, LOSS, ROW_KINDS, SECOND_MS, Cell
+from cellmesh.protocol.core.store import RecordStore
 
 SHOWN_KEY_PREFIX = "shown-texts/"
+
+
+def find_covering_loss(store: RecordStore, cell: Cell) -> Cell | None:
+    """Return the owner's loss cell if `cell` is a text up to its second, and so may be a guess."""
+    loss = store.cells[LOSS][cell.owner]
+    is_text = cell.kind in CLIENT_KINDS and cell.kind not in ROW_KINDS
+    return loss if loss and is_text and 0 <= cell.stamp < loss.stamp + SECOND_MS else None
 
 
 class ShownTexts:
@@ -27,7 +36,14 @@ class ShownTexts:
         return self._masks.get(address, 0)
 
     def add_cell(self, cell: Cell) -> None:
-        """The record is deferred: without it the next boot only withholds more."""
-        if cell.kind not in ROW_KINDS and not (mask := self.get_mask(cell.owner)) >> cell.kind & 1:
-            self._masks[cell.owner] = mask = mask | 1 << cell.kind
-            self._context.defer_record(f"{SHOWN_KEY_PREFIX}{cell.owner}", mask)
+        if cell.kind not in ROW_KINDS:
+            self._set_mask(cell.owner, self.get_mask(cell.owner) | 1 << cell.kind)
+
+    def remove_cell(self, cell: Cell) -> None:
+        self._set_mask(cell.owner, self.get_mask(cell.owner) & ~(1 << cell.kind))
+
+    def _set_mask(self, address: int, mask: int) -> None:
+        """A bit is cleared in the sync of a cell. Without a set one, a boot only withholds more."""
+        if mask != self.get_mask(address):
+            self._masks[address] = mask
+            self._context.defer_record(f"{SHOWN_KEY_PREFIX}{address}", mask)
