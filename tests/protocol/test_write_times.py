@@ -168,15 +168,35 @@ def test_place_of_a_wiped_owner_does_not_replace_an_unseen_one(ana, ben):
         raise PlaceLostError
 
 
-@mark_open_bug(EarlierWriteStoredError)
-def test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock(ana, ben):
+def write_emergencies(owner, *texts):
+    for text in texts:
+        owner.timeline.advance(60)
+        owner.state.write_emergency(text, owner.now_us)
+
+
+@pytest.mark.parametrize(
+    ("boot_count", "has_contact"),
+    [
+        (1, False),
+        (1, True),
+        (2, False),
+        pytest.param(2, True, marks=mark_open_bug(EarlierWriteStoredError)),
+    ],
+)
+def test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock(
+    ana, ben, cho, boot_count, has_contact
+):
     ana.wall_clock_error_s = HOUR_S
     ana.wipe()
-    for text in ("earlier", None):
-        ana.state.write_emergency(text, ana.now_us)
-    ben.merge_records(ana.get_cell(ana, EMERGENCY))
+    for _ in range(boot_count):
+        ana.restart().synchronize_clocks(ben)
+        write_emergencies(ana, "earlier", None)
+    ben.receive_all(ana)
     ana.wall_clock_error_s = 0
-    ana.wipe().state.write_emergency("later", ana.now_us)
+    ana.wipe()
+    if has_contact:
+        ana.synchronize_clocks(cho)
+    write_emergencies(ana, "later")
     exchange_cells(ana.restart(), ben)
     for node in (ana, ben):
         view = node.view_owner(ana)
@@ -184,3 +204,22 @@ def test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock(ana, 
         assert {**view.last_known, **view.cells}[EMERGENCY].copy.value.endswith("later")
     if ana.get_cell(ana, EMERGENCY).value.endswith("earlier"):
         raise EarlierWriteStoredError
+    assert EMERGENCY in ben.view_owner(ana).cells
+
+
+@pytest.mark.parametrize("boot_count", [1, 2, 5])
+@pytest.mark.parametrize("has_contact", [False, True])
+def test_call_of_a_backup_yields_to_the_clear_of_a_later_call(ana, ben, has_contact, boot_count):
+    if has_contact:
+        ana.synchronize_clocks(ben)
+    write_emergencies(ana, "ended")
+    snapshot = ana.take_snapshot()
+    for _ in range(boot_count):
+        write_emergencies(ana.restart(), "later", None)
+    ben.receive_all(ana)
+    clear = ana.get_cell(ana, EMERGENCY)
+    ana.restart(snapshot).synchronize_clocks(ben)
+    assert ana.receive_frame(ben, [clear])
+    assert ana.get_cell(ana, EMERGENCY) == clear
+    exchange_cells(ana, ben)
+    assert not any(call.is_active for node in (ana, ben) for call in node.view_owner(ana).calls)

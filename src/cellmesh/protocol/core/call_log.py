@@ -62,6 +62,12 @@ def is_ended_by(call: CallValue, other: CallValue) -> bool:
     return other.session_id == call.session_id and is_later
 
 
+def is_known_ended(store: RecordStore, owner: int, call: CallValue) -> bool:
+    log = store.cells[CALL_LOG][owner]
+    entries = _unpack_entries(log.value[1] if log else ())
+    return has_end_receipt(store, owner, call) or any(is_ended_by(call, x.call) for x in entries)
+
+
 def _list_losers(cells: Iterable[Cell | None], winner: CallValue | None) -> list[LogEntry]:
     """Return the calls of `cells` that tell more than `winner` does."""
     covered = (winner, winner._replace(is_active=True)) if winner else ()

@@ -17,7 +17,8 @@ import msgspec
 
 from cellmesh.protocol.calls import unpack_call
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US, NodeContext
-from cellmesh.protocol.core.call_log import is_ended_by
+from cellmesh.protocol.core.call_log import is_ended_by, is_known_ended
+from cellmesh.protocol.core.call_receipts import list_last_end_receipts
 from cellmesh.protocol.core.clock import MILLISECOND_US, WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.overwrites import (
     ProvisionalWrite,
@@ -41,6 +42,7 @@ from cellmesh.protocol.core.records import (
     create_copy,
     freeze_value,
     is_newer_cell,
+    is_urgent,
 )
 from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row, build_row
 from cellmesh.protocol.core.store import RecordStore
@@ -302,11 +304,25 @@ class Owner:
             call, heard = unpack_call(own.value), unpack_call(cell.value)
             if call and heard and call.session_id == heard.session_id and call.number:
                 return call != heard and is_ended_by(heard, call)
+            if not is_urgent(cell) and self._has_uncleared_call(own):
+                return True
         if own.write_time_ms and not own.is_adopted:
             heard_ms = get_write_time_ms(self._store, cell)
             if own.write_time_ms > heard_ms + WRITE_TIME_TOLERANCE_MS:
                 return True
         return cell.kind in self._undated_kinds or cell.stamp < (own.max_stamp or own.stamp)
+
+    def _has_uncleared_call(self, own: OwnCell) -> bool:
+        """Return whether `own` is a call that the disk of a heard clear has provably not ended.
+
+        A clear travels with its disk's last end receipts, and its last three overwrite receipts.
+        """
+        store, address, call = self._store, self._address, unpack_call(own.value)
+        if not (call and call.is_active and call.number) or is_known_ended(store, address, call):
+            return False
+        has_all_receipts = not has_full_receipt_ring(store, address, EMERGENCY)
+        is_unreplaced = own.provisional_write is not None and has_all_receipts
+        return is_unreplaced or not list_last_end_receipts(store, address)
 
     def _awaits_receipt(self, kind: int, own: OwnCell, now_us: int) -> bool:
         """Rows have no attachments, so a holder of a later row cell may lack the receipts."""
