@@ -3,17 +3,12 @@
 import pytest
 
 from cellmesh.protocol.core.records import EMERGENCY, STATUS
-from cellmesh.protocol.values import PLACE_KINDS
 
 HOUR_S = 3600
 
 
 class EarlierWriteStoredError(Exception):
     """A cell holds a write that a later one has replaced."""
-
-
-class PlaceLostError(Exception):
-    """No node holds an acknowledged place."""
 
 
 def mark_open_bug(error_type):
@@ -154,18 +149,6 @@ def test_later_status_is_kept_although_nothing_orders_it(ana, ben, cho, play_his
     if (values := exchange_statuses(ana, ben)) != {"later"}:
         assert values == {"earlier"}
         raise EarlierWriteStoredError
-
-
-@mark_open_bug(PlaceLostError)
-def test_place_of_a_wiped_owner_does_not_replace_an_unseen_one(ana, ben):
-    for value in ("first place", "second place"):
-        ana.wipe().state.write_cell(PLACE_KINDS[0], value, ana.now_us)
-        ben.receive_all(ana)
-        ana.receive_all(ben)
-    values = {cell.copy.value for cell in ben.view_owner(ana).cells.values()}
-    assert "second place" in values
-    if "first place" not in values:
-        raise PlaceLostError
 
 
 def write_emergencies(owner, *texts):

@@ -93,5 +93,10 @@ def pack_place(place: PlaceValue | None) -> str:
     return msgspec.json.encode(place).decode()
 
 
+def have_same_id(first_value: str, second_value: str) -> bool:
+    """Compare two packed places, each of which starts with its id."""
+    return first_value.partition(",")[0] == second_value.partition(",")[0]
+
+
 def unpack_place(value: str) -> PlaceValue | None:
     return None if value == DELETED_PLACE else _DECODER.decode(value)

@@ -10,7 +10,7 @@ import numpy as np
 from cellmesh.analysis.checks.epochs import check_owner_epochs
 from cellmesh.analysis.checks.lost_disk import is_earlier_write_winner
 from cellmesh.analysis.history.reading import NULL, Event
-from cellmesh.analysis.history.schema import IDENTITY, POSITION, EventType
+from cellmesh.analysis.history.schema import IDENTITY, PLACE_KINDS, POSITION, EventType
 from cellmesh.analysis.intervals import Integers
 from cellmesh.analysis.truth.run import Run
 from cellmesh.analysis.truth.versions import KIND_COUNT, decode_positions
@@ -79,8 +79,25 @@ def _check_stored_versions(run: Run, log: ViolationLog) -> None:
     ).tolist():
         # A node may store its current value again without an origin, as format 1 records it.
         previous_id, version_id = versions.version_ids[rank - 1 : rank + 1]
-        if previous_id == NULL or versions.get_value(previous_id) != versions.get_value(version_id):
+        value = versions.get_value(version_id)
+        is_repeated = previous_id != NULL and versions.get_value(previous_id) == value
+        if not (is_repeated or _is_moved_place(run, rank)):
             report_rank(ViolationKind.UNWRITTEN_VALUE, rank, "which no client wrote")
+
+
+def _is_moved_place(run: Run, rank: int) -> bool:
+    """Return whether a lost disk of the owner had the value of `rank` in any place cell."""
+    versions, time_us = run.versions, int(run.versions.stored_us[rank])
+    owner, kind = divmod(int(versions.cells[rank]), KIND_COUNT)
+    cells = [owner * KIND_COUNT + each for each in PLACE_KINDS]
+    ranks = np.flatnonzero(np.isin(versions.cells, cells) & (versions.stored_us < time_us))
+    return kind in PLACE_KINDS and any(
+        versions.get_value(version_id) == versions.get_value(versions.version_ids[rank])
+        and not run.disks.is_inherited(owner, int(stored_us), time_us)
+        for version_id, stored_us in zip(
+            versions.version_ids[ranks], versions.stored_us[ranks], strict=True
+        )
+    )
 
 
 def _check_writes(run: Run, log: ViolationLog) -> None:

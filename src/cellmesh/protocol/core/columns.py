@@ -3,8 +3,8 @@
 from collections.abc import Container, Iterable
 from typing import Generic, Protocol, TypeVar
 
+from cellmesh.protocol.core.records import DISPLACED_KINDS
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
-from cellmesh.protocol.values import PLACE_KINDS
 
 T = TypeVar("T")
 
@@ -29,7 +29,7 @@ def create_table(dense_kinds: Container[int], default: T) -> list[Column[T]]:
     """Return a column for each kind. Those of `dense_kinds` are lists, which are faster."""
     return [
         [default] * MAX_NODE_COUNT if kind in dense_kinds else _SparseColumn(default)
-        for kind in range(PLACE_KINDS.stop)
+        for kind in range(DISPLACED_KINDS.stop)
     ]
 
 

@@ -25,6 +25,7 @@ from cellmesh.protocol.core.clock import WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.columns import iterate_column
 from cellmesh.protocol.core.confirmations import ConfirmedSets
 from cellmesh.protocol.core.directory import BodyCodec, Directory
+from cellmesh.protocol.core.displaced_places import DisplacedPlaces
 from cellmesh.protocol.core.ends import find_last_end
 from cellmesh.protocol.core.gaps import GapPolicy, MissingMessages
 from cellmesh.protocol.core.grid import get_cell_size_m, is_within_tolerance, quantize_position
@@ -37,6 +38,7 @@ from cellmesh.protocol.core.presence import Presence, view_cell
 from cellmesh.protocol.core.records import (
     CALL_LOG,
     CLIENT_KINDS,
+    DISPLACED_KINDS,
     EMERGENCY,
     END,
     FORK,
@@ -66,7 +68,7 @@ from cellmesh.protocol.effects import SessionStarted
 from cellmesh.protocol.interface import ConfirmationView, OwnerState, OwnerView, WriteState
 from cellmesh.protocol.provisioning import Member
 from cellmesh.protocol.roster_interface import RosterChange, RosterEntry
-from cellmesh.protocol.values import CellCopy, MessageId
+from cellmesh.protocol.values import PLACE_KINDS, CellCopy, MessageId
 
 RECORD_FORMAT_KEY = "format"
 RECORD_FORMAT_VERSION = 8
@@ -90,6 +92,7 @@ class NodeState:
         self.directory = directory = Directory(context)
         self._owner = Owner(context, clock, store, self._publish_record)
         self._calls = CallLogs(context, store)
+        self._displaced_places = DisplacedPlaces(context, store)
         for cell in iterate_column(store.cells[MEMBER]):
             directory.add_member(cell)
         self.roster = Roster(context, clock, store, directory, catch_up_us)
@@ -399,6 +402,8 @@ class NodeState:
 
     def list_attachments(self, record: Record) -> tuple[Record, ...]:
         """Return what a node must get together with `record`, and merge before it."""
+        if isinstance(record, Cell) and record.kind in DISPLACED_KINDS:
+            return ()
         if isinstance(record, Cell):
             loss = None if is_urgent(record) else find_covering_loss(self.store, record)
             return *filter(None, [loss]), *list_cell_receipts(self.store, record)
@@ -453,10 +458,12 @@ class NodeState:
             self._merge_signed_cell(cell, created_us, now_us, False)
         elif kind == CALL_LOG:
             self._calls.merge_log(cell, created_us, now_us)
-        elif owner == self._context.address and kind != FORK:
+        elif owner == self._context.address and kind != FORK and kind not in DISPLACED_KINDS:
             self._merge_own_cell(cell, now_us)
         elif kind in CLIENT_KINDS or kind == END:
-            self.presence.merge_cell(cell, created_us, now_us)
+            old = self.store.cells[kind][owner]
+            if self.presence.merge_cell(cell, created_us, now_us) and old and kind in PLACE_KINDS:
+                self._displaced_places.note_replacement(old, cell)
         elif is_newer_cell(cell, self.store.cells[kind][owner]):
             self.store.set_cell(cell, created_us)
             self.store.store_cell(cell)
@@ -464,6 +471,11 @@ class NodeState:
                 self._inbox.note_fork(cell)
             elif kind == LOSS:
                 self.presence.note_loss(owner, now_us)
+                self._displaced_places.publish_cells(owner)
+            elif kind in DISPLACED_KINDS and owner == self._context.address:
+                self._owner.move_place(cell, now_us)
+            elif kind in DISPLACED_KINDS:
+                self._displaced_places.publish_cells(owner)
             elif kind == MEMBER and not self.directory.is_on_roster(owner):
                 is_first = self.directory.get_member(owner) is None
                 self.presence.note_alive((owner,), created_us, now_us)

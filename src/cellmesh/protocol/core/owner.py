@@ -20,6 +20,7 @@ from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US, Node
 from cellmesh.protocol.core.call_log import is_ended_by, is_known_ended
 from cellmesh.protocol.core.call_receipts import list_last_end_receipts
 from cellmesh.protocol.core.clock import MILLISECOND_US, WALL_MARGIN_US, MeshClock
+from cellmesh.protocol.core.displaced_places import is_other_place
 from cellmesh.protocol.core.overwrites import (
     ProvisionalWrite,
     create_overwrite_receipt,
@@ -28,6 +29,7 @@ from cellmesh.protocol.core.overwrites import (
 )
 from cellmesh.protocol.core.records import (
     CLIENT_KINDS,
+    DISPLACED_KINDS,
     EMERGENCY,
     END,
     LOSS,
@@ -53,6 +55,8 @@ from cellmesh.protocol.core.write_times import (
     get_write_time_ms,
 )
 from cellmesh.protocol.effects import CellAcknowledged, CellStored
+from cellmesh.protocol.places import DELETED_PLACE, have_same_id
+from cellmesh.protocol.values import PLACE_KINDS
 
 OWN_KEY_PREFIX = "own/"
 UNSET_WALL_US = 0
@@ -77,10 +81,20 @@ class OwnCell(msgspec.Struct, array_like=True):
     write_time_ms: int = 0  # Of a text cell, if a wall clock dates it or a predecessor.
     is_adopted: bool = False  # It is from another node, and no client has written it on this disk.
     is_contested: bool = False  # Nothing dates it, and it has displaced a version of another disk.
+    # Of a place that this disk has put into its cell: it has seen no other place above this stamp.
+    seen_stamp: int | None = None
+    source_kind: int | None = None  # Of a moved place that no client has written since.
 
 
 def _get_unit_ms(kind: int) -> int:
     return TICK_MS if kind in ROW_KINDS else SECOND_MS
+
+
+def _find_seen_stamp(old: OwnCell | None, value: str) -> int | None:
+    """Return the `seen_stamp` of a place cell in which `value` replaces `old`."""
+    if old is None:
+        return 0
+    return old.stamp if is_other_place(old.value, value) else old.seen_stamp
 
 
 class Owner:
@@ -116,7 +130,8 @@ class Owner:
 
     def is_readable(self, kind: int) -> bool:
         own = self._own[kind]
-        return not (own.is_adopted or own.is_contested or self._is_overwritten(kind))
+        is_recovered = own.is_adopted or own.source_kind is not None
+        return not (is_recovered or own.is_contested or self._is_overwritten(kind))
 
     def list_pending_cells(self) -> list[Cell]:
         """Return what no other node is known to hold, except earlier boots' ends."""
@@ -153,6 +168,8 @@ class Owner:
             inherited_ms = old.write_time_ms + 1 if old and old.write_time_ms else 0
             if wall_us != UNSET_WALL_US or inherited_ms > stamp:
                 own.write_time_ms = max(wall_us // MILLISECOND_US, inherited_ms)
+        if kind in PLACE_KINDS:
+            own.seen_stamp = _find_seen_stamp(old, value)
         session_id, write_count = self._context.session_id, 1
         if old and (write := old.provisional_write):
             self._publish_receipt(create_overwrite_receipt(self._address, kind, write, stamp))
@@ -192,6 +209,27 @@ class Owner:
             self._set_cell(kind, adopted, DISTANT_PAST_US, True)
             if kind in CLIENT_KINDS and not is_pending:
                 self._context.emit_event(CellAcknowledged(create_copy(self._context.network, cell)))
+
+    def move_place(self, displaced: Cell, now_us: int) -> None:
+        """Take a version that readers have replaced. If it is unseen, give it a cell of its own.
+
+        A later one of the same cell, also a deletion, replaces it there.
+        """
+        source_kind, value = PLACE_KINDS[DISPLACED_KINDS.index(displaced.kind)], displaced.value
+        source = self._own.get(source_kind)
+        if source is None or source.seen_stamp is None or displaced.stamp <= source.seen_stamp:
+            return
+        source.seen_stamp = displaced.stamp
+        self._context.store_record(f"{OWN_KEY_PREFIX}{source_kind}", source)
+        if (kind := self._find_target_kind(source_kind, value)) is None:
+            return
+        old = self._own.get(kind)
+        stamp = max(self._clock.compute_stamp(now_us, SECOND_MS), old.stamp + 1 if old else 0)
+        own = OwnCell(stamp, value, stamp, True, None, source_kind=source_kind)
+        own.seen_stamp = _find_seen_stamp(old, value)
+        self._boot_writes_us.pop(kind, None)
+        self._undated_kinds.discard(kind)
+        self._set_cell(kind, own, DISTANT_PAST_US, False)
 
     def acknowledge_cell(self, cell: Cell) -> None:
         """No node can show a walk-in's cells without its identity, so they wait for that."""
@@ -254,6 +292,17 @@ class Owner:
             (written_us[POSITION][address] + offset_us, written_us[TELEMETRY][address] + offset_us),
             self._compute_row_hash() if form is Form.FULL else 0,
         )
+
+    def _find_target_kind(self, source_kind: int, value: str) -> int | None:
+        """A cell with a deletion goes before an empty one, which may hide another unseen place."""
+        places = {kind: own for kind, own in self._own.items() if kind in PLACE_KINDS}
+        kinds = [kind for kind, own in places.items() if own.source_kind == source_kind]
+        if value != DELETED_PLACE and not any(
+            have_same_id(x.value, value) for x in places.values()
+        ):
+            kinds += sorted(kind for kind, own in places.items() if own.value == DELETED_PLACE)
+            kinds += (kind for kind in PLACE_KINDS if kind not in places)
+        return next(iter(kinds), None)
 
     def _is_guess(self, kind: int) -> bool:
         """An undated value wins as that of the present disk, unless its receipt may be evicted."""

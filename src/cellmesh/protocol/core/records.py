@@ -43,6 +43,8 @@ REVOCATION = 11  # (revoked addresses, seconds until the next network key, its e
 SIGNED_KINDS = (ROSTER, REVOCATION)
 CALL_LOG = 12  # Any node writes it: the calls that have left the emergency cell. See `call_log.py`.
 KIND_COUNT = 13
+# Any node writes them: for each place cell, a replaced version. See `displaced_places.py`.
+DISPLACED_KINDS = range(PLACE_KINDS.stop, PLACE_KINDS.stop + len(PLACE_KINDS))
 
 SESSION_ID_BITS = 32
 CHAIN_ID_BITS = 12

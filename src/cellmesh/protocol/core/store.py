@@ -153,7 +153,7 @@ class RecordStore:
     def load_cell(self, cell: Cell) -> None:
         """Hold `cell` without reporting a change."""
         owner, kind = cell[:2]
-        if kind >= PLACE_KINDS.start:
+        if kind in PLACE_KINDS:
             self._place_kinds[owner] = tuple(sorted({*self._place_kinds.get(owner, ()), kind}))
         self.cells[kind][owner] = cell
 

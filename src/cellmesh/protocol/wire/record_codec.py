@@ -9,6 +9,7 @@ from cellmesh.protocol.core.recipients import (
 from cellmesh.protocol.core.records import (
     CALL_LOG,
     CHAIN_ID_BITS,
+    DISPLACED_KINDS,
     EMERGENCY,
     END,
     FORK,
@@ -114,7 +115,7 @@ def _write_kind(writer: BitWriter, kind: int) -> None:
 
 
 def _read_kind(reader: BitReader) -> int:
-    code = reader.read_unsigned(1, PLACE_KINDS[-1])
+    code = reader.read_unsigned(1, DISPLACED_KINDS[-1])
     if KIND_COUNT <= code < PLACE_KINDS.start:
         raise MalformedFrameError(f"no cell has kind={code}")
     return (code + END) % ROTATED_KIND_COUNT if code < ROTATED_KIND_COUNT else code
@@ -156,7 +157,7 @@ def _write_cell(writer: BitWriter, network: Network, cell: Cell, context: Record
     _write_stamp(writer, cell.stamp, context.time_ms)
     if cell.kind in MEMBERSHIP_KINDS:
         write_membership(writer, network, cell)
-    elif cell.kind in PLACE_KINDS:
+    elif cell.kind in PLACE_KINDS or cell.kind in DISPLACED_KINDS:
         write_place(writer, network, cell.value)
     elif cell.kind == EMERGENCY:
         write_call(writer, cell.value, context.session_id)
@@ -184,7 +185,7 @@ def _read_cell(reader: BitReader, network: Network, context: RecordContext) -> C
     stamp = _read_stamp(reader, context.time_ms)
     if kind in MEMBERSHIP_KINDS:
         return Cell(owner, kind, stamp, read_membership(reader, network, kind))
-    if kind in PLACE_KINDS:
+    if kind in PLACE_KINDS or kind in DISPLACED_KINDS:
         return Cell(owner, kind, stamp, read_place(reader, network))
     if kind == EMERGENCY:
         return Cell(owner, kind, stamp, read_call(reader, context.session_id))

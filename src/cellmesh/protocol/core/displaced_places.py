@@ -1,0 +1,47 @@
+"""The places that lose their cell to another place of their owner.
+
+An owner that has lost a disk may write a new place into a cell that only seems free. A reader
+cannot tell that from a deletion which it has missed, so it keeps the replaced version to itself. It
+publishes that, as a cell of `DISPLACED_KINDS`, once the owner's loss cell covers it. The owner then
+moves a place that its disk has never held to a free cell.
+"""
+
+from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.core.records import DISPLACED_KINDS, LOSS, Cell, is_newer_cell
+from cellmesh.protocol.core.store import RecordStore
+from cellmesh.protocol.places import DELETED_PLACE, have_same_id
+from cellmesh.protocol.values import PLACE_KINDS
+
+DISPLACED_KEY_PREFIX = "displaced-places/"
+
+
+def is_other_place(old_value: str, new_value: str) -> bool:
+    """Return whether `new_value` is neither an edit nor the deletion of `old_value`."""
+    return new_value != DELETED_PLACE and not have_same_id(old_value, new_value)
+
+
+class DisplacedPlaces:
+    def __init__(self, context: NodeContext, store: RecordStore) -> None:
+        self._context = context
+        self._store = store
+        self._cells: dict[int, dict[int, Cell]] = {}  # By owner and kind.
+        for _, cell in context.load_records(DISPLACED_KEY_PREFIX, Cell):
+            self._cells.setdefault(cell.owner, {})[cell.kind] = cell
+
+    def note_replacement(self, old: Cell, new: Cell) -> None:
+        """Take two successive held versions of another owner's place cell."""
+        if is_other_place(old.value, new.value):
+            cell = old._replace(kind=DISPLACED_KINDS[PLACE_KINDS.index(old.kind)])
+            self._cells.setdefault(cell.owner, {})[cell.kind] = cell
+            self._context.store_record(f"{DISPLACED_KEY_PREFIX}{cell.owner}/{cell.kind}", cell)
+            self.publish_cells(cell.owner)
+
+    def publish_cells(self, owner: int) -> None:
+        """Publish each place that the owner may lack, and whatever outdates a published one."""
+        store, loss = self._store, self._store.cells[LOSS][owner]
+        for cell in self._cells.get(owner, {}).values():
+            held = store.cells[cell.kind][owner]
+            may_be_lost = cell.value != DELETED_PLACE and loss and cell.stamp <= loss.stamp
+            if (held or may_be_lost) and is_newer_cell(cell, held):
+                store.set_cell(cell, DISTANT_PAST_US)
+                store.store_cell(cell)
