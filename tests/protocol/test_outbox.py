@@ -11,6 +11,7 @@ from cellmesh.protocol.effects import (
 )
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.values import RING_SIZE, WriteRefusedError
+from tests.support.open_bugs import check_limit, expect_miss
 
 MessageEvent = MessageAcknowledged | MessageExpired | ReceiptReceived
 
@@ -134,25 +135,33 @@ def test_receipts_reach_a_sender_that_filled_its_ring_while_cut_off(ana, ben, ri
     assert sorted(confirmed_ids) == [each.id for each in messages]
 
 
-class EarlyExpiryError(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=EarlyExpiryError, reason="journal/open-message-bugs.md")
-def test_recovered_message_evicts_no_later_one_of_a_lagging_clock(ana, ben, timeline):
+@pytest.mark.parametrize(
+    "lost_count",
+    [1, RING_SIZE - 1, pytest.param(RING_SIZE, marks=expect_miss("journal/open-message-bugs.md"))],
+)
+def test_recovered_message_evicts_no_later_one_of_a_lagging_clock(ana, ben, timeline, lost_count):
     timeline.advance(600)
-    recovered = ana.send_message("ben", "lost disk")
+    recovered = [ana.send_acknowledged_message("ben", "lost disk") for _ in range(lost_count)]
     ana.wall_clock_error_s = -300
     ana.wipe()
     messages = [ana.send_acknowledged_message("ben", "later") for _ in range(RING_SIZE)]
-    ana.restart().merge_records(recovered)
+    ana.restart().merge_records(*recovered)
     expired = ana.take_events(MessageExpired)
     ben.receive_all(ana)
-    entries = ben.take_inbox_entries()
-    assert len(expired) <= 1
-    assert sum(each.startswith(("later", "gap")) for each in entries) == len(messages)
-    if expired:
-        raise EarlyExpiryError(expired)
+    entries = [each.split()[0] for each in ben.take_inbox_entries()]
+    assert entries.count("lost") == lost_count
+    check_limit([len(expired), len(messages) - entries.count("later")], 0, RING_SIZE)
+    assert "gap" not in entries
+
+
+def test_whole_ring_of_a_new_disk_evicts_the_messages_of_the_lost_one(ana, ridge):
+    lost = [ana.send_acknowledged_message("ben", "lost disk") for _ in range(RING_SIZE)]
+    ana.wipe()
+    later = [ana.send_acknowledged_message("ben", "later") for _ in range(RING_SIZE)]
+    ridge.merge_records(*lost, *later[:-1])
+    assert len(ridge.state.store.rings[ana.address]) == 2 * RING_SIZE - 1
+    ridge.merge_records(later[-1], *lost)
+    assert set(ridge.state.store.list_messages(ana.address)) == {lost[-1], *later}
 
 
 def test_pending_message_of_a_backup_evicts_none_of_the_later_ring(ana):

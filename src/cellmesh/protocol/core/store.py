@@ -9,7 +9,8 @@ would link to it, so a reader that was away would get neither it nor a gap notic
 disk, several messages can be the last.
 """
 
-from collections.abc import Collection, Iterator, Sequence
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from itertools import chain
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
@@ -49,6 +50,19 @@ def _get_store_key(prefix: str, record: Record) -> str:
 
 def _get_ring_size(receipt: Receipt) -> int:
     return CELL_RECEIPT_COUNT if receipt.recipient == receipt.owner else RING_SIZE
+
+
+def _find_min_rank(messages: Iterable[Message]) -> tuple[int, ...]:
+    """Return the rank below which one chain has a whole ring of later messages, or else ().
+
+    Two chains do not add up, because their stamps may be on different clocks.
+    """
+    counts = Counter[int]()
+    for message in sorted(messages, key=lambda each: each.rank, reverse=True):
+        counts[message.chain_id] += 1
+        if counts[message.chain_id] == RING_SIZE:
+            return message.rank
+    return ()
 
 
 def supersedes_message(later: Message, message: Message, fork_stamp: int = -1) -> bool:
@@ -205,7 +219,8 @@ class RecordStore:
         if record.link in (ring := self.rings.get(record.owner, {})):
             return False
         return any(is_ring_ahead(each, record) for each in ring.values()) or (
-            len(ring) >= RING_SIZE and all(each.rank > record.rank for each in ring.values())
+            len(ring) >= RING_SIZE
+            and bool(_find_min_rank(each for each in ring.values() if each.rank > record.rank))
         )
 
     def may_retain(self, message: Message) -> bool:
@@ -223,12 +238,8 @@ class RecordStore:
         if len(ring) < RING_SIZE and added.number <= RING_SIZE:
             return []
         messages = sorted((ring | {added.link: added}).values(), key=lambda each: each.rank)
-        excess_count = len(messages) - RING_SIZE
-        return [
-            each
-            for index, each in enumerate(messages)
-            if index < excess_count or is_ring_ahead(added, each)
-        ]
+        min_rank = _find_min_rank(messages)
+        return [each for each in messages if each.rank < min_rank or is_ring_ahead(added, each)]
 
     def evict_message(self, message: Message) -> None:
         del self.rings[message.owner][message.link]
