@@ -244,6 +244,10 @@ class Relay:
         items = [item for item in chain(*self.queue.list_due_items(now_us)) if item.is_urgent]
         items.sort(key=lambda item: (is_bulletin(item.record), item.exposure))
         self._add_items(body, items, 0)
+        # A relay that stops has one or two turns left, and no other node has its notice.
+        end = self._state.unacknowledged.get((self._context.address, END))
+        if end is not None and is_end(end):
+            body.add_item(create_update(self._state, end))
 
     def add_bulletins(self, body: FrameBody, now_us: int) -> None:
         """Add the new and the requested ones, and whole if they fit.
