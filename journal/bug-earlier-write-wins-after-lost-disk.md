@@ -10,23 +10,44 @@
 - **Cost:** about 9 bytes in each send of a text cell, only while its owner's wall clock and the mesh clock differ. Positions and telemetry keep the old rule: rows have no room.
 - **Tests:** tests/protocol/test_write_times.py, and the two former expected failures in test_lost_disk_rules.py.
 
+## Guesses at readers
+
+A wiped reader showed the earlier value that a wiped owner had adopted, because the owner's rows vouched for it. The [first mark](#an-attempt-that-we-did-not-keep) cost too much. What works:
+
+- **The reader knows whether its disk has shown a cell.** Such a disk holds the highest version that the node ever showed, so it may show a guess. Only an empty disk, one from `cellmesh restore`, or one that has never shown the cell withholds it.
+  We rejected comparing the disk's age with the stamp: a jump of the mesh clock makes every earlier stamp look older than the disk.
+- **The mark takes no bits.** The owner adds a small code to its text hash. A reader tries the codes only if it holds the owner's `LOSS`, which therefore travels with the texts that it covers.
+  For such an owner a wrong set of texts matches once in 2^20 times for each possible code: 4 with a name and a status, and at most 136.
+- **Two versions that nothing orders are unknown too.** If a text from before the loss replaces the shown one by under 15 s, the reader forgets that it has shown the cell.
+  The owner marks an undated value as a guess only if the version that it displaced came with three receipts, so that its own may have been evicted. That covers seed 9105127 and the old undated backup.
+
+The cost is promise 5 for those cells: a new or wiped reader lists a once-wiped radio's adopted name, status and places as `last_known` until a client writes them, even if they are right. An active call is never withheld.
+The checker counts exactly these cases as converged (`analysis/checks/guesses.py`). Tests: test_guessed_cells.py, `test_no_node_shows_an_earlier_status_that_nothing_orders`, and the random histories of
+test_core_search.py, in which a status may now go back only after a restore.
+
+## A clear took the cell of a later call
+
+In season seeds 1189 and 40009 a wiped radio called, restarted, and then adopted its lost disk's clear of an earlier call, whose clock had been ahead. The call stayed active only in `calls` and `last_known`.
+Always keeping the call would let an old backup raise an ended one again. The clear's receipts decide it: a disk that ends another boot's call publishes an end receipt, and one that replaces a provisional write an overwrite receipt.
+The owner keeps its call if either kind proves that the clear's disk never knew it. In 1,500 random histories with dense disk losses, the same 51 end with an ended call listed as active before and after, and 10 instead of 11 with an active call outside the cell.
+Test: `test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock`.
+
 ## Still open
 
-A call for help is [safe](calls.md) in all of these. The first four have expected failures in test_write_times.py, and in the first three the owner says `last_known`.
+A call for help is [safe](calls.md) in all of these, and the owner says `last_known`.
 
-| Case | Cause | What would fix it |
-|---|---|---|
-| A wiped reader shows the earlier value that a wiped owner has adopted | The owner's rows vouch for it | A mark on the adopted version. Every restarted reader would then withhold a wiped radio's texts until they are set again, so we did not build it |
-| Two lost disks wrote within 15 s of each other (seed 9105127: 6.6 s, between two restores) | A later boot dates a provisional write 10 s early, to keep it below its successors. The second restore lost the bound that would have raised it | An exact write time on every version: 9 bytes in each send |
-| A backup of a write without a wall clock, more than three such boots old | Its receipt has left the ring of three | Receipts that name the disk, and an unbounded ring |
-| A wiped owner's new place takes the cell of one that it has not got back | Readers drop the older version before the owner hears it | A log of displaced places, as for calls |
-| Readers keep an earlier status with a higher stamp until its owner is heard again | Only the owner compares write times | |
+| Case | Cause | What would fix it | Expected failure |
+|---|---|---|---|
+| Two lost disks wrote within 15 s of each other. The later status is lost, and readers that showed it say `last_known` | A later boot dates a provisional write 10 s early. The second loss took the bound that would have raised it | An exact write time on every version: 9 bytes in each send | `test_later_status_is_kept_although_nothing_orders_it` |
+| The same after a backup of a write without a wall clock, more than three such boots old | Its receipt has left the ring of three | An unbounded ring. One receipt for each disk would also cover a restored disk's new writes | The same |
+| A wiped reader shows an adopted position or telemetry | A fix has no hash to carry the mark | A layout of rows for guesses | `test_wiped_reader_does_not_show_a_position_that_its_owner_has_adopted` |
+| A clear takes the cell of a later call that was raised in contact, if the clear's disk has ended calls of other boots | Only the last end receipts travel with it | All of them, or waiting for the call log | `test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock` |
+| A write without a wall clock, dated by a lagging mesh clock, yields after a restart (season seed 3022: telemetry that never left its owner) | A restored backup of an earlier write looks the same | Write times for row cells | |
+| Readers keep an earlier status with a higher stamp until its owner is heard again | Only the owner compares write times | | |
 
 Where the two disks' wall clocks were both set, and one was wrong, the later wall time wins even if the stamps were right.
-In 2,000 random histories with dense disk losses and steps of an hour, the earlier write won in 23 before and in 20 after; 3 of those 20 are new.
+In 2,000 random histories with dense disk losses and steps of an hour, the earlier write won in 23 before the write times and in 20 after; 3 of those 20 are new.
 The owner shows it as current in 6, and as `last_known` in the others.
-Seed 1189 of the season search is such a case: a clear from a wall clock that was 4.5 hours ahead takes the cell from a later call, which stays active in `calls` and `last_known`
-(`test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock`). If the owner kept its call instead, an old backup would raise an ended call again.
 
 ## An attempt that we did not keep
 
@@ -39,6 +60,3 @@ We let the full row say which text cells are guesses (4 bits in the field of the
 
 Neither fixes the two lost disks within 15 s: the reader has already vouched for that cell, and takes its higher version.
 The first is safe, but trades promise 5 after every wipe for promise 1 after a wipe of both the owner and the reader. It needs a reader that knows whether its own disk is old.
-
-For the places we found no fix short of a replicated log. A reader cannot tell an unseen place from one that was deleted before its cell was reused,
-and holding a new place back until the owner has caught up would delay every first place and still miss a holder that is away.

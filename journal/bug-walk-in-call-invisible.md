@@ -17,4 +17,5 @@ Attaching the identity to each record would have put every call into fragments. 
 Test: `test_walk_in_is_acknowledged_only_by_a_holder_of_its_identity`.
 
 **Places had the same hole,** as a further model tester found: no running node listed a dead walk-in's acknowledged hazard. They now need a holder of the identity too.
-A status or a display name still needs only that some node has acknowledged the identity.
+So had the status, the display name, the position and the telemetry, each because the fix before had listed kinds. The rule now covers every write of a client, also one that the owner adopts,
+and the echo of a row names its relay. Test: `test_every_cell_of_a_walk_in_needs_a_holder_of_its_identity`.

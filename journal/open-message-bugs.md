@@ -7,25 +7,12 @@ next channel message. The header has then left every ring, so the reader cannot 
 cost every radio a request for every direct message that it misses. A channel message could carry a filter of the evicted recipients, which changes the record
 and was not tried. Test: `test_evicted_message_to_another_reader_gives_no_gap_notice`.
 
-**A message expires early after a wipe** (the fault search, seed 7230606). The new disk's clock lags, it fills its ring, restarts, and then recovers a message of the lost disk.
-That ranks above the acknowledged ones, and evicts one each. A reader that lacks one gets a gap notice. The disk equals an old backup that is restored after a wipe,
-whose messages must not be raised: they would evict a whole ring of later ones. A ring for each chain would decide both, but changes every proof of an eviction, and was
-not tried. Test: `test_recovered_message_evicts_no_later_one_of_a_lagging_clock`.
+**A whole ring of a lost disk evicts a later one.** This is what [the rule for chains](bug-recovered-message-evicts-ring.md) leaves: the new disk's clock lags so far that all 128 messages of the lost disk outrank its own,
+and it has restarted before it hears them. An old backup that is restored after a wipe looks the same. Test: `test_recovered_message_evicts_no_later_one_of_a_lagging_clock`.
 
-## After a sender's restore
-
-The tests are in `tests/protocol/test_open_message_bugs.py`. Neither fix was tried: each changes what nodes send.
-
-**A gap notice for a message that the sender holds** (the fault search, seed 1014 with `--fire-day --season`). A reader waits without a limit for a heard sender, unless
-the sender's `LOSS` covers the message. `LOSS` has no lower bound, so after a restore it also covers the backup's messages. The reader then gives up after one timeout
-without progress: in that seed after 155 s of a repair that had run for 1,070 s, although its neighbour held the message. It arrived 318 s later, marked late.
-To try: give `LOSS` the stamp of the backup's last message as a lower bound. Test: `test_reader_waits_for_a_message_that_its_heard_sender_holds`.
-The seed's stalled and withheld messages are the chain's backlog, below: the only bridge spent its turns on two senders' rings.
-
-**A retained message is displaced after a restore that the node cannot notice** (a model tester). The restored disk keeps its chain, so its next message to the same
-recipient can have a higher rank and number, and supersedes the lost disk's. The reader gets a reset notice, but not the message, which a relay still held.
-To try: let a message supersede one of another session only if the holder knows of no fork or loss after that one. What a node holds must then still be independent of the order
-of arrival, which is the hard part. Test: `test_retained_message_outlasts_the_ring_of_an_unnoticed_restore`.
+**A message's only holder drops it before any node knows of the fork.** This is what [the rule for forks](bug-unnoticed-restore-displaces-message.md) leaves: the holder is away while the rolled-back sender
+sends two rings, and then hears the newest message first. It cannot tell that from a plain restart. Offering each message once before it is dropped would cost every reader that returns from a long absence.
+Test: `test_message_of_an_absent_holder_outlasts_two_rings_of_an_unnoticed_restore`.
 
 ## Stalls
 

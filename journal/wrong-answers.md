@@ -142,3 +142,15 @@ one, which the faults seldom made: with the new fault `hide_message`, they take 
 
 10,000 fresh seeds on 0.5.0 gave 6 wrong answers, none of them traced: `avoidable_gap_notice` in 8001999, 8101534 (also out of order) and 8401655, `loss_without_gap_notice` in 8301997 and 8401596,
 and `false_gone` in 8200764.
+
+## Five seeds of the season search, traced
+
+All five were the product's.
+
+| Seed | Finding | Cause |
+|---|---|---|
+| 2151 | `late_gone` | [A stopping relay never sent its notice](bug-stopping-relay-omits-notice.md). Fixed |
+| 1189 | `later_write_displaced` | [A clear took the cell of a later call](bug-earlier-write-wins-after-lost-disk.md#a-clear-took-the-cell-of-a-later-call). Fixed; its messages are still slow |
+| 3022 | `later_write_displaced` | [A write on a lagging clock, without a wall clock](bug-earlier-write-wins-after-lost-disk.md#still-open). Open |
+| 3087 | `avoidable_gap_notice` | The only holder heard the requests for 19 minutes, while calls, a call log in fragments and a ring of 128 filled its turns. The other three radios lacked the message, which let their timeouts run |
+| 9105127 (`--roster`) | None any more | Other collisions have removed its [two lost disks](bug-earlier-write-wins-after-lost-disk.md#guesses-at-readers). It still has stalls |

@@ -1,0 +1,20 @@
+# A wiped radio's new place replaced an old one
+
+- **Found by:** a design review (a model).
+- **Symptom:** A radio with an empty disk published a place before its old ones had come back. With k old places, it took the cell of one with a probability of k/16, and no node kept that.
+- **Cause:** Readers replaced the old version before the owner heard it.
+- **Fix:** A reader keeps the replaced version on its own disk. Once the owner's `LOSS` covers it, the reader publishes it as a cell of its own kind, which repair brings to the owner.
+  The owner knows from which stamp on its disk has seen the cell, and moves an unseen place to a free cell, as `last_known`. A later edit or deletion from the lost disk follows it there.
+- **Cost:** nothing on the air without a lost disk. Readers lack the old place until it has moved. The checker accepts such a store without a client's write.
+- **Tests:** tests/protocol/test_displaced_places.py.
+
+| Option | Why not |
+|---|---|
+| Hold a first place back until the owner has caught up | It delays a hazard by up to 11 minutes after each first boot, and misses a holder that is away |
+| The first relay sends the replaced version back | One lost frame loses the place, and the queues hold one version of a cell |
+| Publish each replaced place at once | A reader that missed a deletion would spread the deleted place, in meshes that never lost a disk |
+| A flag on the first use of a cell | It changes every place on the air |
+
+**Still open.** If the owner never hears any other record of its lost disk, no node writes `LOSS`, and the place stays on the readers' disks unlisted
+(`test_place_of_a_wiped_owner_does_not_replace_an_unseen_one` without a status). It is also lost if all 16 cells are in use.
+A deleted place can return if only a reader that missed the deletion is left.
