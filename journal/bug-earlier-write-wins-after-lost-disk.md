@@ -14,12 +14,14 @@
 
 A wiped reader showed the earlier value that a wiped owner had adopted, because the owner's rows vouched for it. The [first mark](#an-attempt-that-we-did-not-keep) cost too much. What works:
 
-- **The reader knows whether its disk has shown a cell.** Such a disk holds the highest version that the node ever showed, so it may show a guess. Only an empty disk, one from `cellmesh restore`, or one that has never shown the cell withholds it.
-  We rejected comparing the disk's age with the stamp: a jump of the mesh clock makes every earlier stamp look older than the disk.
+- **The reader knows whether its disk has shown a cell.** Such a disk holds the highest version that the node ever showed, so it may show a guess. So may one whose first contact precedes the guess.
+  Only a disk that was empty or came from `cellmesh restore` since then withholds it. With the first test alone, a reader that had merely been off withheld too, and five tests failed.
+  With the second alone, a jump of the mesh clock would make every earlier stamp look older than the disk.
 - **The mark takes no bits.** The owner adds a small code to its text hash. A reader tries the codes only if it holds the owner's `LOSS`, which therefore travels with the texts that it covers.
   For such an owner a wrong set of texts matches once in 2^20 times for each possible code: 4 with a name and a status, and at most 136.
 - **Two versions that nothing orders are unknown too.** If a text from before the loss replaces the shown one by under 15 s, the reader forgets that it has shown the cell.
-  The owner marks an undated value as a guess only if the version that it displaced came with three receipts, so that its own may have been evicted. That covers seed 9105127 and the old undated backup.
+  The owner marks an undated value as a guess only if the version that it displaced came with three receipts of the same disk, so that its own may have been evicted.
+  For that, a disk without a wall clock puts an 8-bit tag into the session ids of its receipts. Without the tag, four tests lost the later status of a wiped radio at the reader. That covers seed 9105127 and the old undated backup.
 
 The cost is promise 5 for those cells: a new or wiped reader lists a once-wiped radio's adopted name, status and places as `last_known` until a client writes them, even if they are right. An active call is never withheld.
 The checker counts exactly these cases as converged (`analysis/checks/guesses.py`). Tests: test_guessed_cells.py, `test_no_node_shows_an_earlier_status_that_nothing_orders`, and the random histories of

@@ -57,6 +57,23 @@ def test_reader_that_has_kept_its_disk_shows_a_guess(ana, ben):
     assert read_cells(ben.restart(), ana) == ({STATUS: "later"}, {})
 
 
+@pytest.mark.parametrize("has_met_mesh", [False, True])
+def test_reader_that_was_off_shows_a_guess_if_its_disk_was_in_the_mesh(ana, ben, has_met_mesh):
+    if has_met_mesh:
+        ben.synchronize_clocks(ana)
+    ben.write_status("any sync")
+    guess = write_cell(ana, STATUS, "guess")
+    ana.wipe().merge_records(guess)
+    assert bool(read_cells(ben.restart(), ana)[0]) == has_met_mesh
+
+
+def test_wiped_reader_withholds_a_guess_after_a_contact_on_a_lagging_clock(ana, ben, cho):
+    adopt_earlier_value(ana, ben, STATUS)
+    ben.wall_clock_error_s = cho.wall_clock_error_s = -3600
+    ben.wipe().synchronize_clocks(cho.wipe())
+    assert read_cells(ben, ana) == ({}, {STATUS: "earlier"})
+
+
 def test_wiped_reader_shows_what_the_owner_has_written_since_its_loss(ana, ben):
     guesses = [write_cell(ana, kind, "guess") for kind in (IDENTITY, PLACE_KINDS[5])]
     ana.wipe()

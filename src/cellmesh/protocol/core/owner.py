@@ -22,10 +22,13 @@ from cellmesh.protocol.core.call_receipts import list_last_end_receipts
 from cellmesh.protocol.core.clock import MILLISECOND_US, WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.displaced_places import is_other_place
 from cellmesh.protocol.core.overwrites import (
+    DISK_TAG_COUNT,
     ProvisionalWrite,
+    add_disk_tag,
     create_overwrite_receipt,
     has_full_receipt_ring,
     is_overwritten,
+    may_be_overwritten,
 )
 from cellmesh.protocol.core.records import (
     CLIENT_KINDS,
@@ -84,6 +87,7 @@ class OwnCell(msgspec.Struct, array_like=True):
     # Of a place that this disk has put into its cell: it has seen no other place above this stamp.
     seen_stamp: int | None = None
     source_kind: int | None = None  # Of a moved place that no client has written since.
+    disk_tag: int | None = None  # See `overwrites.py`.
 
 
 def _get_unit_ms(kind: int) -> int:
@@ -170,7 +174,10 @@ class Owner:
                 own.write_time_ms = max(wall_us // MILLISECOND_US, inherited_ms)
         if kind in PLACE_KINDS:
             own.seen_stamp = _find_seen_stamp(old, value)
-        session_id, write_count = self._context.session_id, 1
+        own.disk_tag = old.disk_tag if old else None
+        if own.disk_tag is None and wall_us == UNSET_WALL_US and kind in CLIENT_TEXT_KINDS:
+            own.disk_tag = self._context.session_id % DISK_TAG_COUNT
+        session_id, write_count = add_disk_tag(self._context.session_id, own.disk_tag), 1
         if old and (write := old.provisional_write):
             self._publish_receipt(create_overwrite_receipt(self._address, kind, write, stamp))
             write_count += write.write_count * (write.session_id == session_id)
@@ -204,6 +211,7 @@ class Owner:
             self._undated_kinds.discard(kind)
             is_pending = kind in CLIENT_KINDS and MEMBER in self._own  # See `identity_holders.py`.
             adopted = OwnCell(cell.stamp, cell.value, cell.stamp, is_pending, None, is_adopted=True)
+            adopted.disk_tag = own.disk_tag if own else None
             if kind in CLIENT_TEXT_KINDS:
                 adopted.write_time_ms = get_write_time_ms(self._store, cell)
             self._set_cell(kind, adopted, DISTANT_PAST_US, True)
@@ -307,9 +315,9 @@ class Owner:
     def _is_guess(self, kind: int) -> bool:
         """An undated value wins as that of the present disk, unless its receipt may be evicted."""
         own = self._own[kind]
-        return own.is_adopted or (
-            own.is_contested and has_full_receipt_ring(self._store, self._address, kind)
-        )
+        if own.is_contested and (write := own.provisional_write):
+            return may_be_overwritten(self._store, self._address, kind, write)
+        return own.is_adopted
 
     def _compute_row_hash(self) -> int:
         texts = self._store.list_text_cells(self._address)

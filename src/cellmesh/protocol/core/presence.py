@@ -21,6 +21,7 @@ from cellmesh.protocol.core.records import (
     LOSS,
     POSITION,
     ROW_KINDS,
+    SECOND_MS,
     TELEMETRY,
     Cell,
     create_copy,
@@ -116,6 +117,8 @@ class Presence:
             self._silences_us[address] = max(-duration_us, min_start_us)
 
     def note_contact(self, now_us: int) -> None:
+        if self._contact_us == NEVER_US or self._contact_us < self.jumped_us:
+            self._shown_texts.note_contact(self._clock.compute_stamp(now_us, SECOND_MS))
         self._contact_duration_us += min(max(0, now_us - self._contact_us), MAX_CONTACT_GAP_US)
         self._contact_us = now_us
 
@@ -348,7 +351,7 @@ class Presence:
             copy = create_copy(self._context.network, cell)
             if self._vouched_masks[address] >> kind & 1:
                 effects.shown_copies.append(copy)
-                self._shown_texts.add_cell(cell)
+                self._shown_texts.note_shown_cell(cell)
                 return
             effects.held_copies.append(copy)
         effects.changed_owners.append(address)
@@ -399,7 +402,7 @@ class Presence:
             and not is_urgent(cell)
         ):
             self._revoke_proof(cell)
-            self._shown_texts.remove_cell(held)
+            self._shown_texts.note_unordered_cell(held)
 
     def _revoke_proof(self, cell: Cell) -> None:
         address, kind = cell[:2]
@@ -447,8 +450,8 @@ class Presence:
         guesses = list_guessed_cells(texts, self._text_hashes[address])
         if is_ending:
             guesses = [each for each in texts if each and find_covering_loss(self._store, each)]
-        mask = sum(1 << each.kind for each in guesses if not is_urgent(each))
-        return mask & ~self._shown_texts.get_mask(address)
+        may_show = self._shown_texts.may_show_guess
+        return sum(1 << each.kind for each in guesses if not (is_urgent(each) or may_show(each)))
 
     def _get_silence_start_us(self, address: int) -> int:
         """A restarted node may have heard the owner just before it stopped."""
@@ -528,7 +531,7 @@ class Presence:
                 proofs_us[kind][address] = proof_us  # The telemetry's may be revoked.
                 if cell := self._store.cells[kind][address]:
                     effects.shown_copies.append(create_copy(self._context.network, cell))
-                    self._shown_texts.add_cell(cell)
+                    self._shown_texts.note_shown_cell(cell)
         if not mask and self._vouched_masks[address]:
             self._silences_us.pop(address, None)  # A shown walk-in times out by its evidence.
             effects.changed_owners.append(address)

@@ -1,9 +1,9 @@
-"""Of which text cells this disk has shown a version.
+"""Whether this disk knows the latest version of a text cell that this node has ever shown.
 
 A guess is a version of which the owner cannot exclude a later one, after a lost disk. A disk that
-has shown the cell holds a version which is at least as new as any that this node has shown. Any
-other disk may have replaced one that showed the later version, so it withholds a guess. So does one
-whose shown version has lost against the guess by less than the error of a stamp.
+has shown the cell, or that was in the mesh before the guess was written, holds any later version
+that this node has shown. Any other disk may have replaced one that showed it, so it withholds the
+guess. So does one whose shown version has lost against the guess by less than the error of a stamp.
 """
 
 from cellmesh.protocol.context import NodeContext
@@ -12,6 +12,8 @@ from cellmesh.protocol.core.records import CLIENT_KINDS, LOSS, ROW_KINDS, SECOND
 from cellmesh.protocol.core.store import RecordStore
 
 SHOWN_KEY_PREFIX = "shown-texts/"
+FIRST_STAMP_KEY = "first-contact"
+NO_CONTACT_STAMP = 1 << 62
 
 
 def find_covering_loss(store: RecordStore, cell: Cell) -> Cell | None:
@@ -24,26 +26,40 @@ def find_covering_loss(store: RecordStore, cell: Cell) -> Cell | None:
 class ShownTexts:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._masks: dict[int, int] = {}  # By owner, a bit for each kind.
-        is_restored = context.load_record(RESTORED_KEY, False)
-        for address, mask in context.load_records(SHOWN_KEY_PREFIX, int):
-            if is_restored:
-                context.store_record(SHOWN_KEY_PREFIX + address, None)
-            else:
-                self._masks[int(address)] = mask
+        # By owner, a bit for each kind: those that are shown, and those that are unordered since.
+        self._masks = {
+            int(address): masks
+            for address, masks in context.load_records(SHOWN_KEY_PREFIX, tuple[int, int])
+        }
+        self._first_stamp = context.load_record(FIRST_STAMP_KEY, 0)  # Of this disk's first contact.
+        if context.load_record(RESTORED_KEY, False) or not context.load_records(""):
+            for address in list(self._masks):
+                self._set_masks(address, 0, 0)
+            self._first_stamp = NO_CONTACT_STAMP
+            context.store_record(FIRST_STAMP_KEY, NO_CONTACT_STAMP)
+        self._is_first_boot = self._first_stamp == NO_CONTACT_STAMP
 
-    def get_mask(self, address: int) -> int:
-        return self._masks.get(address, 0)
+    def note_contact(self, stamp: int) -> None:
+        """Take the time of a boot's first contact, and of the first after each clock jump."""
+        if self._is_first_boot:
+            self._first_stamp = stamp
+            self._context.defer_record(FIRST_STAMP_KEY, stamp)
 
-    def add_cell(self, cell: Cell) -> None:
+    def may_show_guess(self, guess: Cell) -> bool:
+        is_shown, is_unordered = (x >> guess.kind & 1 for x in self._masks.get(guess.owner, (0, 0)))
+        return not is_unordered and (is_shown or self._first_stamp <= guess.stamp)
+
+    def note_shown_cell(self, cell: Cell) -> None:
         if cell.kind not in ROW_KINDS:
-            self._set_mask(cell.owner, self.get_mask(cell.owner) | 1 << cell.kind)
+            (shown, unordered), bit = self._masks.get(cell.owner, (0, 0)), 1 << cell.kind
+            self._set_masks(cell.owner, shown | bit, unordered & ~bit)
 
-    def remove_cell(self, cell: Cell) -> None:
-        self._set_mask(cell.owner, self.get_mask(cell.owner) & ~(1 << cell.kind))
+    def note_unordered_cell(self, cell: Cell) -> None:
+        shown, unordered = self._masks.get(cell.owner, (0, 0))
+        self._set_masks(cell.owner, shown, unordered | 1 << cell.kind)
 
-    def _set_mask(self, address: int, mask: int) -> None:
-        """A bit is cleared in the sync of a cell. Without a set one, a boot only withholds more."""
-        if mask != self.get_mask(address):
-            self._masks[address] = mask
-            self._context.defer_record(f"{SHOWN_KEY_PREFIX}{address}", mask)
+    def _set_masks(self, address: int, *masks: int) -> None:
+        """A change that withholds more joins the sync of its cause, and the others may be lost."""
+        if masks != self._masks.get(address):
+            self._masks[address] = masks
+            self._context.defer_record(f"{SHOWN_KEY_PREFIX}{address}", masks)
