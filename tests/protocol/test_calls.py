@@ -186,12 +186,25 @@ def test_every_cell_of_a_walk_in_needs_a_holder_of_its_identity(dee, kind, value
     if is_adopted:
         dee.wipe().merge_records(cell)
     state, identity = dee.state, dee.get_cell(dee, MEMBER)
-    state.note_held_elsewhere(identity, (1, 10))
-    state.note_held_elsewhere(cell, (2, 20))
+    for record, holder in ((identity, (1, 10)), (cell, (2, 20))):
+        dee.timeline.advance(600)
+        state.note_contact(*holder, dee.now_us, dee.now_us)
+        state.note_held_elsewhere(record, holder)
     assert dee.take_events(CellAcknowledged) == []
     assert state.unacknowledged[identity.key] == identity
     state.note_held_elsewhere(identity, (2, 20))
     assert [each.copy.kind for each in dee.take_events(CellAcknowledged)] == [kind]
+
+
+def test_position_of_a_walk_in_waits_for_the_echo_of_a_holder_in_range(dee):
+    state = dee.state
+    state.note_contact(1, 10, dee.now_us, dee.now_us)
+    state.note_held_elsewhere(dee.get_cell(dee, MEMBER), (1, 10))
+    dee.write_position(45.1)
+    state.note_held_elsewhere(dee.get_cell(dee, POSITION), (2, 20))
+    assert (dee.take_events(CellAcknowledged), state.unacknowledged) == ([], {})
+    state.note_held_elsewhere(dee.get_cell(dee, POSITION), (1, 10))
+    assert len(dee.take_events(CellAcknowledged)) == 1
 
 
 @pytest.mark.parametrize("is_first_cleared", [False, True])

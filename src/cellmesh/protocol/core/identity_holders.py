@@ -4,7 +4,16 @@ No node can show it without the walk-in's identity, and the nodes that have ackn
 identity may be off or out of range. So one boot of one node must be known to hold both.
 """
 
-from cellmesh.protocol.core.records import CLIENT_KINDS, Cell, Key, Message, Record, is_urgent
+from cellmesh.protocol.context import DISTANT_PAST_US
+from cellmesh.protocol.core.records import (
+    CLIENT_KINDS,
+    Cell,
+    Key,
+    Message,
+    Record,
+    is_row_cell,
+    is_urgent,
+)
 
 Holder = tuple[int, int] | None  # An address, and the id of that node's boot.
 
@@ -15,16 +24,26 @@ def needs_identity(record: Record) -> bool:
 
 
 class IdentityHolders:
-    def __init__(self) -> None:
+    """A holder that has echoed nothing for `timeout_us` is taken to be out of range."""
+
+    def __init__(self, timeout_us: int) -> None:
+        self._timeout_us = timeout_us
+        self._echoed_us = DISTANT_PAST_US
         self._holders: set[Holder] = set()
         # With their holders, which may lack the identity. The identity is sent instead of them.
         self._waiting: dict[Key, tuple[Record, set[Holder]]] = {}
 
-    def note_record_holder(self, record: Record, holder: Holder) -> bool:
+    def note_echo(self, holder: Holder, now_us: int) -> None:
+        if holder in self._holders:
+            self._echoed_us = now_us
+
+    def note_record_holder(self, record: Record, holder: Holder, now_us: int) -> bool:
         """Return whether `holder` can show `record`."""
         waiting = self._waiting.pop(record.key, None)
         if holder in self._holders:
             return True
+        if is_row_cell(record) and now_us < self._echoed_us + self._timeout_us:
+            return False  # Reports repeat it, and a holder in range will echo one.
         holders = waiting[1] if waiting and waiting[0] == record else set()
         self._waiting[record.key] = record, holders | {holder}
         return False

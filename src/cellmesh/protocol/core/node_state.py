@@ -45,7 +45,6 @@ from cellmesh.protocol.core.records import (
     LOSS,
     MEMBER,
     POSITION,
-    ROW_KINDS,
     SECOND_MS,
     SIGNED_KINDS,
     SITE,
@@ -57,6 +56,7 @@ from cellmesh.protocol.core.records import (
     Record,
     create_copy,
     is_newer_cell,
+    is_row_cell,
     is_urgent,
 )
 from cellmesh.protocol.core.roster import Roster
@@ -111,7 +111,7 @@ class NodeState:
             each.key: each for each in context.load_record(PENDING_RECEIPTS_KEY, (), list[Receipt])
         }
         self._copied_messages: dict[Key, Message] = {}  # Held elsewhere, and not yet reported so.
-        self._identity_holders = IdentityHolders()
+        self._identity_holders = IdentityHolders(catch_up_us)
         self._boot_ids: dict[int, int] = {}  # Of the neighbours.
         self._contact_us, self.first_contact_us = DISTANT_PAST_US, NEVER_US
         self.unacknowledged: dict[Key, Record] = {}  # Made here; no other holder is known.
@@ -360,7 +360,9 @@ class NodeState:
             if record == identity:
                 records += holders.note_identity_holder(holder)
             elif needs_identity(record) and record in self._list_pending_records():
-                records = [record] if holders.note_record_holder(record, holder) else []
+                is_shown = holders.note_record_holder(record, holder, self._contact_us)
+                records = [record] if is_shown else []
+            holders.note_echo(holder, self._contact_us)
             self._update_unacknowledged()
         for each in records:
             self._acknowledge_record(each)
@@ -595,8 +597,7 @@ class NodeState:
         self.unacknowledged = {
             each.key: each
             for each in records
-            if each.key not in self._copied_messages
-            and not (isinstance(each, Cell) and each.kind in ROW_KINDS)  # Rows carry those.
+            if each.key not in self._copied_messages and not is_row_cell(each)
         }
 
     def _list_pending_records(self) -> list[Record]:

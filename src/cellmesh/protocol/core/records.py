@@ -161,6 +161,10 @@ def is_urgent(record: Record) -> bool:
     return isinstance(record, Message) and record.is_urgent
 
 
+def is_row_cell(record: Record) -> bool:
+    return isinstance(record, Cell) and record.kind in ROW_KINDS
+
+
 def is_end(record: Record) -> bool:
     return isinstance(record, Cell) and record.kind == END and record.value is not None
 
