@@ -138,7 +138,9 @@ def _list_versions(index: RecordIndex, view: NodeView | None, reader: str) -> li
     stored_names: set[str] = set()
     if view is not None and index.has_lost_disk(view.name, 0):
         if index.has_lost_disk(reader, 0):
-            stored_names |= set(CELL_NAMES) - ({"position", "telemetry"} if view.name != reader else set())
+            stored_names |= set(CELL_NAMES) - (
+                {"position", "telemetry"} if view.name != reader else set()
+            )
         if any(call.active for call in view.calls):
             stored_names.add("emergency")
     cells = (
