@@ -1,4 +1,4 @@
-"""Expected failures after a sender's restore. journal/open-message-bugs.md has the causes."""
+"""Messages after a sender's restore. journal/open-message-bugs.md has the open causes."""
 
 import pytest
 
@@ -10,33 +10,85 @@ GAP_TIMEOUT_S = 480
 EXPECT_MISS = expect_miss("journal/open-message-bugs.md")
 
 
-@pytest.mark.parametrize("is_restored", [False, pytest.param(True, marks=EXPECT_MISS)])
+@pytest.mark.parametrize("is_restored", [False, True])
 def test_reader_waits_for_a_message_that_its_heard_sender_holds(ana, ben, ridge, is_restored):
     held, later = (ana.send_acknowledged_message("ben", text) for text in ("held", "later"))
     if is_restored:
         snapshot = ana.take_snapshot()
-        lost = ana.restart().send_message("cho", "lost")
-        ana.restart(snapshot).merge_records(lost)
+        lost = [ana.restart().send_message("cho", "lost") for _ in range(2)]
+        ana.restart(snapshot).merge_records(lost[-1])
         ben.merge_records(ana.get_cell(ana, LOSS))
     assert ana.state.store.get_record(held.key).body == held.body
     ben.merge_records(later)
     entries = ben.wait_with_relay(ridge, GAP_TIMEOUT_S, [ana]) + ben.deliver_records(held)
-    kinds = [each.split()[0] for each in entries]
-    assert kinds == ["held", "later"] or entries[1:] == ["later", "held (late)"]
-    check_limit([kinds.count("gap")], 0, 1)
+    assert entries == ["held", "later"]
 
 
-@EXPECT_MISS
-def test_retained_message_outlasts_the_ring_of_an_unnoticed_restore(ana, ben, ridge):
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_sender_withdraws_its_claim_to_a_message_that_it_lacks(ana, ben, ridge, is_wiped):
+    """The first lost disk has sent "second" below the last message of the backup."""
+    first, second = (ana.send_acknowledged_message("ben", text) for text in ("first", "second"))
+    kept = ana.wipe().send_acknowledged_message("cho", "kept")
+    snapshot = ana.take_snapshot()
+    lost = [ana.restart().send_message("cho", "lost") for _ in range(2)]
+    ana.restart(snapshot).merge_records(lost[-1])
+    claim = ana.get_cell(ana, LOSS)
+    assert claim.value == kept.stamp
+    ben.merge_records(claim, second)
+    assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S, [ana]) == []
+    if is_wiped:
+        ana.wipe().merge_records(claim)
+    else:
+        ana.merge_records(second)
+    ben.merge_records(ana.get_cell(ana, LOSS), claim)
+    assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S, [ana])[-1] == "second"
+    assert ben.deliver_records(first) == ["first (late)"]
+
+
+def read_kinds(reader, relay):
+    reader.receive_all(relay)
+    return [each.split()[0] for each in reader.wait_with_relay(relay, GAP_TIMEOUT_S)]
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+def test_retained_message_outlasts_the_ring_of_an_unnoticed_restore(ana, ben, ridge, is_reversed):
     common = ana.send_acknowledged_message("cho", "common")
     snapshot = ana.take_snapshot()
     lost = [ana.send_acknowledged_message(name, "lost") for name in ["ben"] + ["cho"] * RING_SIZE]
     ridge.merge_records(common, *lost)
     assert ridge.state.store.get_record(lost[0].key) is not None
     ana.restart(snapshot)
-    ridge.merge_records(*(ana.send_message(name, "new") for name in ("cho", "ben")))
-    ben.receive_all(ridge)
-    kinds = [each.split()[0] for each in ben.wait_with_relay(ridge, GAP_TIMEOUT_S)]
-    assert kinds.count("new") == 1
+    later = [ana.send_message(name, "new") for name in ("cho", "ben")]
+    ridge.merge_records(*(later[::-1] if is_reversed else later))
+    ridge.restart().merge_records(ana.restart().send_message("ben", "last"))
+    kinds = read_kinds(ben, ridge)
+    assert [kinds.count(each) for each in ("lost", "new", "last")] == [1, 1, 1]
     assert "reset" in kinds[: kinds.index("new")]
+
+
+@pytest.mark.parametrize("is_holder_first", [False, pytest.param(True, marks=EXPECT_MISS)])
+def test_message_of_an_absent_holder_outlasts_two_rings_of_an_unnoticed_restore(
+    ana, ben, cho, ridge, is_holder_first
+):
+    """With `is_holder_first`, the holder catches up before any other node hears its message."""
+    common = ana.send_acknowledged_message("ben", "common")
+    snapshot = ana.take_snapshot()
+    cho.merge_records(common, lost := ana.send_acknowledged_message("ben", "lost"))
+    ana.restart(snapshot)
+    later = [ana.send_acknowledged_message("ben", "later") for _ in range(2 * RING_SIZE)]
+    for node in (ben, ridge):
+        node.merge_records(common, *later)
+    if is_holder_first:
+        cho.merge_records(later[-1])
+    ridge.merge_records(*filter(None, [cho.state.store.get_record(lost.key)]))
+    kinds = read_kinds(ben, ridge)
+    assert kinds.count("later") == len(later)
     check_limit([1 - kinds.count("lost")], 0, 1)
+
+
+def test_restart_without_a_lost_disk_retains_one_message_for_each_recipient(ana, ridge):
+    first = ana.send_acknowledged_message("ben", "first")
+    ana.restart()
+    later = [ana.send_acknowledged_message(name, "later") for name in ["cho"] * RING_SIZE + ["ben"]]
+    ridge.merge_records(first, *later)
+    assert ridge.state.store.get_record(first.key) is None
