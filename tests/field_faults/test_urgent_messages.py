@@ -7,6 +7,7 @@ import pytest
 
 from cellmesh.node.writes import PlaceWrite
 from cellmesh.protocol.access.slots import get_slot_grid
+from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.places import MAX_VERTEX_COUNT, PlaceValue, quantize_points
 from cellmesh.protocol.values import PLACE_KINDS
 from cellmesh.scenario.generator import GeneratorSettings, generate_scenario
@@ -42,6 +43,15 @@ def test_urgent_message_and_its_predecessor_overtake_a_storm(tmp_path, seed):
     texts = read_texts(mesh, reader)
     assert texts.index("on our way") < texts.index("MAYDAY")
     assert len(texts) < 58  # Most replies still wait.
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_receipt_of_an_urgent_message_overtakes_a_storm(tmp_path, seed):
+    """The relays repeat the message until they have it."""
+    mesh, reader = start_storm(tmp_path, seed)
+    message_id = mesh.send_message(CALLER, reader, "MAYDAY", urgent=True)
+    mesh.wait_until(lambda: "MAYDAY" in read_texts(mesh, reader), 30)
+    mesh.wait_until(lambda: mesh.get_message_state(message_id) is WriteState.DELIVERED, 30)
 
 
 def test_neighbours_carry_an_urgent_message_that_no_repeater_receives(tmp_path):

@@ -197,6 +197,9 @@ class GossipQueue:
             and self._is_lacked_by_peer(item)
         ]
 
+    def is_urgent(self, key: Key) -> bool:
+        return key in self._items and self._items[key].is_urgent
+
     def has_urgent_successor(self, record: Record) -> bool:
         return isinstance(record, Message) and any(
             item.is_urgent and key[:2] == record.key[:2] and key > record.key

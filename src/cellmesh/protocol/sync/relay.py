@@ -62,6 +62,7 @@ READER_TIMEOUT_CYCLES = 8  # A reader whose reports arrive half the time is then
 MESSAGE_EXPOSURE = 3.0
 TRANSIT_EXPOSURE = 1.7  # Of a message of which this relay hears no reader, or one that was delayed.
 RECEIPT_EXPOSURE = 1.5
+CALL_RECEIPT_EXPOSURE = 2.5  # It stops the repeats of an urgent message, which is thrice as long.
 OLD_EXPOSURE = 1.0  # An old record came by repair, so most neighbours have it.
 CELL_EXPOSURE = 2.0
 # Every reader must have an end within 120 s, and a revocation before the network key changes.
@@ -192,11 +193,12 @@ class Relay:
                 self._repair.summarizer.note_recent_record(topic, settled_us)
             else:
                 self._repair.summarizer.note_change(topic, settled_us)
-        limit = self._get_exposure_limit(record, now_us)
+        limit, ends_call = self._get_exposure_limit(record, now_us), False
         if isinstance(record, Receipt):
             for message in filter(
                 record.covers_message, store.rings.get(record.owner, {}).values()
             ):
+                ends_call |= queue.is_urgent(message.key) and queue.has_parallel_paths()
                 queue.note_delivery(message.key)
             self._repair.summarizer.note_change(record.recipient, DISTANT_PAST_US)
         elif isinstance(record, Cell) and is_end(record):
@@ -206,14 +208,17 @@ class Relay:
             is_needed = is_bulletin(record) and created_us > now_us - GONE_TIMEOUT_US
             limit = limit if is_needed and queue.has_parallel_paths() else TRANSIT_EXPOSURE
             limit = limit if created_us > self._start_us else OLD_EXPOSURE
-        elif is_urgent(record):
+        elif ends_call:
+            limit = CALL_RECEIPT_EXPOSURE
+        elif is_urgent(record) and limit > OLD_EXPOSURE:  # Or its receipt came first.
             for each in list_predecessors(store, record, now_us):
                 queue.push_record(each, URGENT_EXPOSURE, now_us, now_us, has_priority=True)
             limit = URGENT_EXPOSURE
         # An earlier message may arrive after the urgent one, whose readers then wait for it.
         if has_priority := queue.has_urgent_successor(record):
             limit = URGENT_EXPOSURE
-        has_priority |= is_urgent(record) or self._is_key_change_near(record, created_us, now_us)
+        has_priority |= is_urgent(record) or ends_call
+        has_priority |= self._is_key_change_near(record, created_us, now_us)
         item = queue.push_record(record, limit, created_us, now_us, has_priority)
         is_estimated = self.coverage.zones and limit > OLD_EXPOSURE and not has_priority
         if is_estimated and not isinstance(record, Cell):

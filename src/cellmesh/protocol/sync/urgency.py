@@ -13,7 +13,7 @@ from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.recipients import is_direct
-from cellmesh.protocol.core.records import Key, Message, Record, is_urgent
+from cellmesh.protocol.core.records import Key, Message, Receipt, Record, is_urgent
 from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.sync.repair import Reception
 from cellmesh.protocol.wire.frames import Item, Update
@@ -30,6 +30,7 @@ OWNER_WEIGHTS = {SlotKind.REPORT: 9, SlotKind.WINDOW: 100, SlotKind.TURN: 5}
 CARRIER_WEIGHTS = {SlotKind.REPORT: 0, SlotKind.WINDOW: 0.02, SlotKind.TURN: 0.01}
 FIRST_RELAY_WEIGHTS = {SlotKind.REPORT: 1, SlotKind.WINDOW: 1, SlotKind.TURN: 2}
 RELAY_WEIGHTS = {SlotKind.REPORT: 0, SlotKind.WINDOW: 0.03, SlotKind.TURN: 0.005}
+RECEIPT_WEIGHTS = {SlotKind.REPORT: 0, SlotKind.WINDOW: 6, SlotKind.TURN: 0}
 FIRST_LACK_COUNT = 0.4  # The first relay needs no turn to know that the others lack the call.
 CARRIER_MARGIN_DB = 25  # At this link to a repeater, a carrier has its plain weight,
 CARRIER_DOUBLING_DB = 5  # and each this much more doubles it,
@@ -110,6 +111,9 @@ class UrgentCalls:
                         call.relays.add(self._context.address)
             self._add_call(record, now_us)
             self._reserve_windows(now_us)
+        elif isinstance(record, Receipt):
+            if record.key in state.unacknowledged and self._is_call_ended_by(record):
+                self._add_call(record, now_us)
         elif self._calls and any(
             record in list_predecessors(store, each.record, now_us) for each in self._calls.values()
         ):
@@ -161,6 +165,16 @@ class UrgentCalls:
             calls = [x for x in calls if not x.relays or x.record.owner == first.record.owner]
         return [each.record for each in calls] + list_headers(store, first.record)
 
+    def _is_call_ended_by(self, receipt: Receipt) -> bool:
+        """Among many relays, each repeats a call until it has the receipt, so that cannot wait."""
+        records = (call.record for call in self._calls.values())
+        return self._grid.lane_count >= 2 and any(
+            isinstance(each, Message)
+            and each.owner == receipt.owner
+            and receipt.covers_message(each)
+            for each in records
+        )
+
     def _add_call(self, record: Record, now_us: int) -> _Call:
         self._calls.pop(record.key, None)
         self._calls[record.key] = call = _Call(record, now_us + CALL_ROUNDS * self._grid.round_us)
@@ -178,6 +192,8 @@ class UrgentCalls:
 
     def _compute_probability(self, call: _Call, kind: SlotKind) -> float:
         send_count, lack_count = call.send_count, call.lack_count
+        if isinstance(call.record, Receipt):
+            return 0 if call.relays else float(RECEIPT_WEIGHTS[kind] / (1 + send_count) ** 2.5)
         if self._context.is_repeater:
             if call.relays:
                 copy_weight = len(call.relays) ** 2 * (1 + call.turn_copy_count)
