@@ -19,6 +19,7 @@ from cellmesh.protocol.core.records import (
 from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.effects import CellAcknowledged
 from cellmesh.protocol.values import PLACE_KINDS, WriteRefusedError
+from tests.support.open_bugs import check_limit, expect_miss
 
 
 def write_emergency(owner, text, call_id=None):
@@ -251,6 +252,18 @@ def test_owner_keeps_its_clear_over_a_higher_version_of_that_call(ana):
     write_emergency(ana, None)
     ana.restart().merge_records(call._replace(stamp=call.stamp + 3_600_000))
     assert list_calls(ana, ana) == [("trapped", False)]
+
+
+@expect_miss("journal/bug-place-hides-emergency.md")
+def test_restarted_reader_shows_a_status_although_it_lacks_a_place(ana, ben):
+    ben.merge_records(ana.write_status("at the gate"))
+    ana.state.write_cell(PLACE_KINDS[0], "hazard", ana.now_us)
+    ben.restart().timeline.advance(60)
+    ben.synchronize_clocks(ana)
+    assert ben.receive_frame(ana, (), [(ana, Form.FULL)])
+    view = ben.view_owner(ana)
+    assert (view.cells | view.last_known)[STATUS].copy.value == "at the gate"
+    check_limit([len(view.last_known)], 0, 1)
 
 
 def test_restarted_reader_shows_an_emergency_although_it_lacks_a_place(ana, ben):

@@ -1,9 +1,11 @@
 """A place that an owner writes after a lost disk takes no cell from one that it has not seen."""
 
+import random
+
 import pytest
 
 from cellmesh.node.writes import PlaceWrite, StatusWrite
-from cellmesh.protocol.core.records import DISPLACED_KINDS
+from cellmesh.protocol.core.records import DISPLACED_KINDS, STATUS
 from cellmesh.protocol.places import PlaceValue, pack_place, unpack_place
 from cellmesh.protocol.values import PLACE_KINDS
 from tests.support.open_bugs import check_limit, expect_miss
@@ -95,6 +97,20 @@ def test_deleted_place_stays_deleted(ana, ben, cho):
     assert_places([HELISPOT], ana.wipe(), ben, cho)
 
 
+def test_restored_owner_moves_no_place_that_its_lost_disk_has_deleted(ana, ben):
+    write_place(ana, 0, SPRING)
+    snapshot = ana.take_snapshot()
+    ana.write_status("lost")
+    for place in (None, HAZARD):
+        write_place(ana, 0, place, ben)
+    write_place(ana, 0, None)
+    write_place(ana, 0, HELISPOT, ben)
+    ana.restart(snapshot).merge_records(ben.get_cell(ana, STATUS))
+    ben.receive_all(ana)
+    ana.merge_records(ben.get_cell(ana, DISPLACED_KINDS[0]))
+    assert_places([HELISPOT], ana, ben)
+
+
 def test_client_deletes_a_moved_place_for_good(ana, ben, cho):
     ana.write_status("on scene")
     write_place(ana, 3, HAZARD, ben, cho)
@@ -117,3 +133,31 @@ def test_mesh_keeps_both_places(start_mesh):
     for name in ("ana", "ben", "ridge"):
         assert list_places(mesh.get_owner(name, "ana")) == [HAZARD, HELISPOT]
     assert mesh.finish().violations == []
+
+
+@pytest.mark.parametrize("seed", range(150))
+def test_random_history_keeps_each_place_that_a_client_has_not_deleted(ana, ben, cho, seed):
+    """The client sees only its radio's disk. One reader follows each write, and one may be away."""
+    rng, expected, place_id = random.Random(seed), {}, 0
+    ana.write_status("on scene")
+    ben.receive_all(ana)
+    for _ in range(rng.randint(4, 14)):
+        cells = {index: ana.get_cell(ana, kind) for index, kind in enumerate(PLACE_KINDS)}
+        places = {index: cell and unpack_place(cell.value) for index, cell in cells.items()}
+        used_indexes = [index for index, place in places.items() if place]
+        if (action := rng.randrange(6)) < 2:
+            place_id += 1
+            expected[place_id] = HAZARD._replace(place_id=place_id)
+            index = rng.choice([index for index, place in places.items() if not place][:2])
+            write_place(ana, index, expected[place_id], ben)
+        elif action == 2 and used_indexes:
+            index = rng.choice(used_indexes)
+            del expected[places[index].place_id]
+            write_place(ana, index, None, ben)
+        elif action == 3:
+            exchange_records(ana, ben)
+            ana.wipe()
+        elif action > 3:
+            exchange_records(ana, ben, *[cho][: action - 4])
+    exchange_records(ana, ben)
+    assert_places(sorted(expected.values()), ana, cho, ben)

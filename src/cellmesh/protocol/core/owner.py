@@ -225,8 +225,10 @@ class Owner:
         """
         source_kind, value = PLACE_KINDS[DISPLACED_KINDS.index(displaced.kind)], displaced.value
         source = self._own.get(source_kind)
-        if source is None or source.seen_stamp is None or displaced.stamp <= source.seen_stamp:
+        if source is None or source.seen_stamp is None:
             return
+        if not source.seen_stamp < displaced.stamp <= source.stamp:
+            return  # This disk has seen it, or the lost disk itself has replaced it.
         source.seen_stamp = displaced.stamp
         self._context.store_record(f"{OWN_KEY_PREFIX}{source_kind}", source)
         if (kind := self._find_target_kind(source_kind, value)) is None:
