@@ -3,8 +3,8 @@
 Its refused frames, or its request, prompt an announcement: the revocations in force, under a key
 that every radio has. That gives its receiver no clock, evidence or other record. So the receiver
 may be on another clock, on which each of this node's turns meets one of its own. Answers are
-therefore also sent at the time of its windows. A revoked radio can prompt announcements at will, so
-their rate is bounded. See journal/key-announcements.md.
+therefore also sent at the time of its windows. A revoked radio can prompt announcements at will, and
+in any name, so their rate is bounded. See journal/key-announcements.md.
 """
 
 import math
@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
+from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import REVOCATION, Cell
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.fragments import Fragmenter, get_short_fingerprint
@@ -33,6 +34,7 @@ from cellmesh.protocol.wire.frames import CallMarker, Fragment, Update
 ANSWERING_RELAY_COUNT = 2  # About so many of the relays in range answer one refused frame.
 LAPS_PER_TURN = 8  # Over time, announcements take the airtime of one turn in so many laps,
 BURST_TURN_COUNT = 18  # after that of so many at once.
+MEMBER_RATE_FACTOR = 4  # Of that rate, for a gone timeout after a member is heard with an old key.
 ANSWER_RESERVE_TURNS = 6  # The announcements in turns leave so much of that to the answers.
 REFUND_TURN_COUNT = 3  # For each node that joins the key, which no revoked radio can feign.
 ANSWER_WAIT_LAPS = 2  # Before the first answer, since the relays' turns mostly suffice.
@@ -73,8 +75,8 @@ class _Budget:
         share = self._airtimes_us[size_bytes] / self._turn_airtime_us
         self._repaid_us = start_us + round(share * self._turn_cost_us)
 
-    def refund_turns(self, turn_count: int) -> None:
-        self._repaid_us -= turn_count * self._turn_cost_us
+    def refund_turns(self, turn_count: float) -> None:
+        self._repaid_us -= round(turn_count * self._turn_cost_us)
 
 
 class KeyAnnouncer:
@@ -93,6 +95,9 @@ class KeyAnnouncer:
         self._refused_us = self._wait_end_us = DISTANT_PAST_US
         self._other_offset_us = 0  # The last refused frame's clock minus the monotonic one.
         self._is_answer_long = True
+        self._old_key_senders: dict[int, tuple[bytes, int]] = {}  # The own key, and since when.
+        self._member_refund_us = DISTANT_PAST_US
+        self._announced: dict[int, set[int]] = {}  # By sender: the fingerprints of its fragments.
         self.answer_us = NEVER_US  # The time of its next frame.
         self.relay_count = 0
         self.requester = KeyRequester(context, grid, framer.keys.announcement_key)
@@ -119,10 +124,11 @@ class KeyAnnouncer:
             return
         # A short header also fails on another clock. With the clock, only the key can differ.
         min_slot = self._grid.find_next_slot(mesh_us) - PAST_SLOT_COUNT
-        if has_clock:
-            self._note_other_key(read_clock_slot(payload), margin_db, request_us, now_us)
-        elif opened := open_with_keys(retired_keys, payload, min_slot):
-            self._note_other_key(opened[0].slot, margin_db, request_us, now_us)
+        if opened := open_with_keys(retired_keys, payload, min_slot):
+            self._note_old_key_sender(opened[0].sender, accepted_keys[0], now_us)
+        if opened or has_clock:
+            slot = opened[0].slot if opened else read_clock_slot(payload)
+            self._note_other_key(slot, margin_db, request_us, now_us)
 
     def claim_turn(self, now_us: int) -> bool:
         """Return whether this relay's turn is an announcement."""
@@ -186,14 +192,31 @@ class KeyAnnouncer:
         items = decode_items(self._context.network, origin, body)
         for item in items:
             if isinstance(item, Update) and isinstance(item.content, Fragment):
-                # The sender of another revocation may itself be the node that lacks this one.
-                is_same = list(map(get_short_fingerprint, own)) == [item.content.fingerprint]
+                is_same = self._has_own_revocations(header.sender, item.content.fingerprint, own)
                 if is_same and isinstance(items[0], CallMarker):
                     self._answer_budget.spend_airtime(
                         len(body) + count_overhead_bytes(True), now_us
                     )
                     self._end_answer(now_us)
                 self._merge_fragment(item.content, now_us)
+
+    def _has_own_revocations(self, sender: int, fingerprint: int, own: list[Cell]) -> bool:
+        """Return whether `sender` has announced all of `own`. Otherwise it may lack one itself."""
+        own_fingerprints = set(map(get_short_fingerprint, own))
+        announced = (self._announced.get(sender, set()) | {fingerprint}) & own_fingerprints
+        self._announced[sender] = announced
+        return fingerprint in announced and announced == own_fingerprints
+
+    def _note_old_key_sender(self, sender: int, key: bytes, now_us: int) -> None:
+        """A weak link needs many announcements, but a member that never hears one gets few."""
+        if self._state.directory.is_revoked(sender):
+            return
+        if self._old_key_senders.get(sender, (b"", 0))[0] != key:
+            self._old_key_senders[sender] = (key, now_us)
+        if now_us < self._old_key_senders[sender][1] + GONE_TIMEOUT_US:
+            lap_count = (now_us - self._member_refund_us) / self._grid.turn_interval_us
+            self._refund_turns((MEMBER_RATE_FACTOR - 1) * min(lap_count / LAPS_PER_TURN, 1))
+            self._member_refund_us = now_us
 
     def _note_other_key(self, slot: int, margin_db: float, request_us: int, now_us: int) -> None:
         grid, self._is_turn_due = self._grid, True
@@ -209,7 +232,7 @@ class KeyAnnouncer:
             delay_rounds = 0.5 + DOUBLING_ROUNDS * math.log2(1 + rank)
             self._plan_answer(now_us + round(delay_rounds * grid.round_us))
 
-    def _refund_turns(self, turn_count: int) -> None:
+    def _refund_turns(self, turn_count: float) -> None:
         self._own_budget.refund_turns(turn_count)
         self._answer_budget.refund_turns(turn_count)
 
