@@ -94,12 +94,8 @@ class FrameDispatcher:
                 )
             elif isinstance(item, Reservation):
                 self._receive_reservation(item.address, frame, now_us)
-            elif isinstance(item, Filter):
-                self._uplink.note_request(frame.slot, now_us)
-                self._repair.receive_filter(item, reception, now_us)
-            elif isinstance(item, MissingMessages):
-                self._uplink.note_request(frame.slot, now_us)
-                self._repair.receive_request(item, reception, now_us)
+            elif isinstance(item, Filter | MissingMessages):
+                self._receive_request(item, frame, reception, now_us)
             elif not isinstance(item, Congestion | PeerMarker | CallMarker):
                 self._receive_beacon_item(item, frame, margin_db, now_us)
         if frame.origin.is_turn and self.relay is not None:
@@ -161,6 +157,17 @@ class FrameDispatcher:
         if self.relay is not None:
             self.relay.note_sender(sender, origin.session_id, now_us)
         return Reception(origin, exposure, demand, origin.is_turn and self._is_local_turn(sender))
+
+    def _receive_request(
+        self, item: Filter | MissingMessages, frame: Frame, reception: Reception, now_us: int
+    ) -> None:
+        self._uplink.note_request(frame.slot, now_us)
+        if reception.is_local and not reception.demand:
+            return  # The repeaters supply a radio that relays, and request what they lack too.
+        if isinstance(item, Filter):
+            self._repair.receive_filter(item, reception, now_us)
+        else:
+            self._repair.receive_request(item, reception, now_us)
 
     def _is_local_turn(self, sender: int) -> bool:
         """A radio's turn may reach no repeater. Where those are heard, only theirs are proof."""

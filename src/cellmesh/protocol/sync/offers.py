@@ -2,7 +2,8 @@
 
 Hundreds of radios may hold the same one. So each waits for a time whose probability doubles with
 every echo time: the first of n holders sends after log2(owner count / n) of them, and few others
-do before its echo.
+do before its echo. In a small mesh a radio offers at the first lack, and withdraws when another node
+supplies that owner's records. Otherwise a long backlog would outlast every holder's delay.
 """
 
 import math
@@ -33,6 +34,8 @@ class Offers:
         self._renewed_us = 0
         self.due_us = NEVER_US  # Of the first.
         self.relay_count = 0  # Those that this node hears.
+        # Most radios hear each other then, and a relay answers within a lap.
+        self.is_mesh_small = grid.lane_count < 2 and not grid.are_turns_limited
 
     def has_records(self) -> bool:
         return bool(self._records or self._lacked_us)
@@ -49,7 +52,8 @@ class Offers:
         since_us = lacked_us.setdefault(record.key, now_us)
         if len(lacked_us) > MAX_TRACKED_RECORD_COUNT:
             del lacked_us[next(iter(lacked_us))]
-        lap_count = min(self.relay_count - 1, 1 if is_own else MAX_LACK_LAPS)
+        max_lap_count = 0 if self.is_mesh_small else 1 if is_own else MAX_LACK_LAPS
+        lap_count = min(self.relay_count - 1, max_lap_count)
         # Under a duty cycle limit the next filter is minutes away, and a radio has more airtime.
         if self._grid.are_turns_limited or now_us >= since_us + lap_count * self._grid.lap_us:
             # Among many relays, hundreds of holders would join in before a busy turn has the echo.
@@ -63,8 +67,16 @@ class Offers:
 
     def note_presence(self, record: Record) -> None:
         """Take a relay's filter, which probably has `record`."""
-        if self.relay_count >= MAX_SPARSE_COUNT:
+        if self.relay_count >= MAX_SPARSE_COUNT and not self.is_mesh_small:
             self._lacked_us.pop(record.key, None)
+
+    def note_other_supplier(self, record: Record) -> None:
+        """Take another node's send of a lacked record. Later lacks renew what it does not send."""
+        is_own = record.owner == self._context.address
+        if self.is_mesh_small and record.key in self._lacked_us and not is_own:
+            for key in [each for each in self._lacked_us if each[0] == record.owner]:
+                del self._lacked_us[key]
+                self.remove_record(key)
 
     def note_attempts(self, attempt_count: int) -> None:
         """Take the number of this node's windows without an echo."""
@@ -90,6 +102,7 @@ class Offers:
 
     def note_repeated_record(self, record: Record, now_us: int) -> None:
         """Take another radio's send. Where echoes take minutes, all holders would join in."""
+        self.note_other_supplier(record)
         if self._grid.are_turns_limited and (offer := self._records.get(record.key)):
             self.remove_record(record.key)
             self._add_record(offer[0], SETTLE_ROUNDS * self._grid.round_us, now_us)

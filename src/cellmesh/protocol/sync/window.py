@@ -72,6 +72,8 @@ class Window:
 
     def note_echo(self, record: Record, now_us: int) -> bool:
         """Take proof that a relay holds `record`; return whether that is this node's success."""
+        if record.key not in self._sent_keys:
+            self._offers.note_other_supplier(record)
         is_offered = self._offers.note_echo(record, now_us)
         is_pending = self._state.unacknowledged.get(record.key) == record
         if not (is_offered or is_pending):
