@@ -347,6 +347,8 @@ class Relay:
         )
         repair.summarizer.add_splits(body, int(body.free_bits * (1 - REQUEST_SHARE)))
         if are_answers_first and (self.is_leaf or any(item.demand > 0 for item in mail[1:])):
+            if repair.is_mesh_small and not self.is_leaf:  # A call or a roster change may wait.
+                repair.summarizer.add_summaries(body, [CELLS_TOPIC], 1, 1, now_us)
             return
         summary_count, min_score = (IDLE_SUMMARY_COUNT, 0.25) if is_idle else (1, 1.0)
         if self.queue.has_parallel_paths() and not is_idle:

@@ -119,6 +119,7 @@ class Repair:
         self._awaited_topics: set[int] = set()  # Those of this node's last requests.
         self.unprompted_records: list[Record] = []  # To be sent, although no filter lacks them.
         self.is_relay = False
+        self.is_mesh_small = offers.is_mesh_small
         self.returned_us = 0  # When this node last heard a turn after a long time without one.
         self.has_progress = False  # A request has had an answer.
         self.unanswered_count = 0
@@ -148,7 +149,7 @@ class Repair:
         """Return when the next request is due."""
         due_us = min(self._requests_due_us.values())[0] if self._requests_due_us else NEVER_US
         for topic, topic_us in self._topics_due_us.items():
-            if topic_us < due_us and (topic >= 0 or not is_mail_only):
+            if topic_us < due_us and (self._is_mail(topic) or not is_mail_only):
                 due_us = topic_us
         return due_us if due_us > self.held_until_us else self.held_until_us
 
@@ -160,6 +161,7 @@ class Repair:
         range_count = len(item.bounds) - 1
         # A relay finds all its differences in the topic of all records.
         shared_topics = (ALL_TOPIC if self.is_relay else CELLS_TOPIC, *ROW_TOPICS)
+        shared_topics += (CELLS_TOPIC,) * self.is_mesh_small  # There, a backlog would hide a cell.
         for index, topic in enumerate(item.topics):
             if topic in shared_topics or topic in self._own_topics:
                 hashes = item.hashes[index : index + range_count]
@@ -273,7 +275,7 @@ class Repair:
         due_us = self._topics_due_us
         # A topic that has waited for a lap goes first, so that mail cannot starve it.
         for topic in sorted(due_us, key=lambda each: due_us[each] + (each < 0) * self._grid.lap_us):
-            if due_us[topic] <= now_us and (topic >= 0 or not is_mail_only):
+            if due_us[topic] <= now_us and (self._is_mail(topic) or not is_mail_only):
                 self._add_filters(body, topic, reserved_bits, now_us)
         self.unanswered_count += len(body.items) > item_count
 
@@ -373,6 +375,10 @@ class Repair:
                 found.append(Difference(start, end, digest, request_count))
         return found
 
+    def _is_mail(self, topic: int) -> bool:
+        """Return whether a radio repeats its requests for `topic`, and may take a window."""
+        return topic >= 0 or (topic == CELLS_TOPIC and self.is_mesh_small)
+
     def _is_premature(self, topic: int, now_us: int) -> bool:
         """Return whether differences in `topic` would recur, or would only be apparent.
 
@@ -469,7 +475,7 @@ class Repair:
             if compute_digest(index.list_entries(topic, *each[:2])) == each.digest
             and not self._is_premature(topic, now_us)
         ]
-        repeats, needs_window = [], False
+        repeats, needs_window, is_mail = [], False, self._is_mail(topic)
         while differences:
             # One filter of adjacent ranges is shorter than two.
             for count in range(len(differences), 0, -1):
@@ -490,8 +496,8 @@ class Repair:
                 elif not body.add_item(item, None, reserved_bits):
                     break
                 # Among few relays windows are mostly idle, and one holds a filter of 70 records.
-                needs_window = topic >= 0 and self._offers.relay_count < MAX_SPARSE_COUNT
-            for each in differences[:count] if topic >= 0 and not self.is_relay else ():
+                needs_window = is_mail and self._offers.relay_count < MAX_SPARSE_COUNT
+            for each in differences[:count] if is_mail and not self.is_relay else ():
                 if each.request_count + 1 < MAX_REQUEST_COUNT:
                     repeats.append(each._replace(request_count=each.request_count + 1))
             del differences[:count]
