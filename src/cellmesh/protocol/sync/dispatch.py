@@ -166,8 +166,10 @@ class FrameDispatcher:
             return  # The repeaters supply a radio that relays, and request what they lack too.
         if isinstance(item, Filter):
             self._repair.receive_filter(item, reception, now_us)
-        else:
-            self._repair.receive_request(item, reception, now_us)
+            return
+        self._repair.receive_request(item, reception, now_us)
+        if self.relay is not None:
+            self.relay.queue.note_request(item, frame.origin.sender)
 
     def _is_local_turn(self, sender: int) -> bool:
         """A radio's turn may reach no repeater. Where those are heard, only theirs are proof."""

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.context import DISTANT_PAST_US
+from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import (
     CALL_LOG,
@@ -53,6 +54,7 @@ class QueuedItem:
     is_pushed: bool = False  # It is queued for all readers, not only on request.
     is_urgent: bool = False
     is_sent: bool = False
+    requesters: set[int] = field(default_factory=set)  # Those that still lack it, if known.
     is_overheard: bool = False  # In a turn of another relay.
     is_lost: bool = False  # A peer has missed the turn that had it.
     holders: set[int] = field(default_factory=set)  # The nodes that were heard with it.
@@ -76,6 +78,11 @@ class QueuedItem:
     def is_repeat(self) -> bool:
         """This relay has sent it, and no node is known to have missed it."""
         return self.is_sent and self.demand <= 0 and not self.is_lost
+
+    def remove_requester(self, address: int) -> None:
+        if self.requesters == {address}:
+            self.demand = 0
+        self.requesters.discard(address)
 
 
 class _UrgentMessage(NamedTuple):
@@ -139,6 +146,20 @@ class GossipQueue:
         if record.order > item.record.order:
             item.record = record
 
+    def note_request(self, request: MissingMessages, requester: int) -> None:
+        """Call this after `request_record`. A request omits only its highest numbers."""
+        for item in () if self.has_parallel_paths() else self._items.values():
+            message = item.record
+            if not (isinstance(message, Message) and message.owner == request.sender):
+                continue
+            if request.includes_link(message.link):
+                item.requesters.add(requester)
+            elif message.number < request.numbers[-1] and request.session_id in (
+                None,
+                message.session_id,
+            ):
+                item.remove_requester(requester)
+
     def remove_item(self, key: Key) -> None:
         self._items.pop(key, None)
 
@@ -163,6 +184,7 @@ class GossipQueue:
             item.exposure += exposure
             item.demand -= exposure
             item.is_overheard |= exposure > 0
+            item.remove_requester(sender)
             if item.spread:
                 item.spread.note_frame(sender if exposure else -1, 1)
             self.note_holder(record.key, sender)
