@@ -286,6 +286,8 @@ class GossipQueue:
                 -item.missing_exposure,
             )
         )
+        if not self.has_parallel_paths():
+            other_items = _interleave_owners(other_items)
         other_items.sort(key=lambda item: (item.is_repeat, self._get_priority(item.record, now_us)))
         return sort_messages(_interleave_owners(fresh_items)), sort_messages(other_items)
 
