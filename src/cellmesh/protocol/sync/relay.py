@@ -241,7 +241,7 @@ class Relay:
 
     def add_urgent_records(self, body: FrameBody, now_us: int) -> None:
         """They go by exposure alone: in a round robin of owners, a call would yield to all."""
-        items = [item for item in chain(*self.queue.list_due_items(now_us)) if item.is_urgent]
+        items = [item for item in chain(*self.queue.list_due_items(now_us)) if self._is_first(item)]
         items.sort(key=lambda item: (is_bulletin(item.record), item.exposure))
         self._add_items(body, items, 0)
 
@@ -280,7 +280,7 @@ class Relay:
         self._repeat_ends(now_us)
         added_records = [each.content for each in body.items if isinstance(each, Update)]
         fresh_items, answers = (
-            [item for item in items if not (item.is_urgent or item.record in added_records)]
+            [item for item in items if not (self._is_first(item) or item.record in added_records)]
             for items in self.queue.list_due_items(now_us)
         )
         repeats = [item for item in fresh_items if item.is_repeat] if answers else []
@@ -327,6 +327,11 @@ class Relay:
             body.add_item(create_update(self._state, item.record))
         # A frame would not shorten a backlog, and would keep this relay from receiving radios.
         return 0 < len(items) == len(body.items) and not self.grants.is_contended(now_us)
+
+    def _is_first(self, item: QueuedItem) -> bool:
+        """In a small mesh, few readers lack a call after a message's exposure. It then waits."""
+        is_spread = item.is_repeat and item.exposure >= MESSAGE_EXPOSURE
+        return item.is_urgent and not (is_spread and self._repair.is_mesh_small)
 
     def _add_repair(
         self, body: FrameBody, answers: list[QueuedItem], due_bits: int, is_idle: bool, now_us: int
