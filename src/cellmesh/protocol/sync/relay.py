@@ -123,6 +123,11 @@ class Relay:
         self.coverage = Coverage(context, grid, state.store)
         self.rows = RowSelector(context, grid, state, self.coverage)
 
+    @property
+    def is_busy_leaf(self) -> bool:
+        """It takes turns for its own backlog, and leaves all other records to the repeaters."""
+        return self.is_leaf and len(self._state.unacknowledged) >= OWN_RECORD_COUNT
+
     def has_backlog(self) -> bool:
         """A repeater's radios also wait for the messages that all its peers already hold."""
         return self.queue.has_backlog() or (
@@ -184,6 +189,8 @@ class Relay:
         """Take a record that is new to this node."""
         store, queue = self._state.store, self.queue
         if not (topics := list_topics(record)):
+            return
+        if self.is_busy_leaf and not (record.key in self._state.unacknowledged or is_urgent(record)):
             return
         created_us = now_us if isinstance(record, Receipt) else store.get_created_us(record)
         settled_us = now_us + self._grid.spread_us
