@@ -266,6 +266,11 @@ class Backbone:
             )
             power_dbm = context.provisioning.max_tx_power_dbm
             route = Route(self._rank, 0, 0, next(iter(partners), None), power_dbm)
+        if route and self.route and route.root_rank < MAX_NODE_COUNT <= self.route.root_rank:
+            # A group has found a repeater. The children that still need this relay name it again.
+            expired_us = now_us - LEASE_LAPS * grid.turn_interval_us
+            self._recruited_us = min(self._recruited_us, expired_us)
+            self._child_us = min(self._child_us, expired_us)
         self.route = route
         lease_us = (LEASE_LAPS + RESIGNATION_LAPS) * grid.turn_interval_us
         is_recruited = now_us < self._recruited_us + lease_us
