@@ -3,8 +3,8 @@
 Its refused frames, or its request, prompt an announcement: the revocations in force, under a key
 that every radio has. That gives its receiver no clock, evidence or other record. So the receiver
 may be on another clock, on which each of this node's turns meets one of its own. Answers are
-therefore also sent at the time of its windows. A revoked radio can prompt announcements at will, and
-in any name, so their rate is bounded. See journal/key-announcements.md.
+therefore also sent at the time of its windows. A revoked radio can prompt announcements at will,
+and in any name, so their rate is bounded. See journal/key-announcements.md.
 """
 
 import math

@@ -2,8 +2,8 @@
 
 Hundreds of radios may hold the same one. So each waits for a time whose probability doubles with
 every echo time: the first of n holders sends after log2(owner count / n) of them, and few others
-do before its echo. In a small mesh a radio offers at the first lack, and withdraws when another node
-supplies that owner's records. Otherwise a long backlog would outlast every holder's delay.
+do before its echo. In a small mesh a radio offers at the first lack, and withdraws when another
+node supplies that owner's records. Otherwise a long backlog would outlast every holder's delay.
 """
 
 import math

@@ -190,7 +190,9 @@ class Relay:
         store, queue = self._state.store, self.queue
         if not (topics := list_topics(record)):
             return
-        if self.is_busy_leaf and not (record.key in self._state.unacknowledged or is_urgent(record)):
+        if self.is_busy_leaf and not (
+            record.key in self._state.unacknowledged or is_urgent(record)
+        ):
             return
         created_us = now_us if isinstance(record, Receipt) else store.get_created_us(record)
         settled_us = now_us + self._grid.spread_us
