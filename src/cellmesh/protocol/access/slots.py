@@ -89,6 +89,8 @@ class SlotGrid:
         limited_us = round(self.airtimes_us[SlotKind.TURN] / radio.max_duty_cycle)
         self.turn_interval_us = max(self.lap_us, limited_us)
         self.are_turns_limited = limited_us > self.lap_us
+        # Then few radios hold a record that the relays lack, and the windows are mostly idle.
+        self.is_small = self.lane_count < 2 and not self.are_turns_limited
         # In this time, a node in contact gets evidence of each running owner.
         catch_up_us = SHUTDOWN_NOTICE_US + CATCH_UP_CYCLES * max(self.cycle_us, limited_us)
         self.catch_up_us = min(catch_up_us, GONE_TIMEOUT_US)

@@ -34,8 +34,6 @@ class Offers:
         self._renewed_us = 0
         self.due_us = NEVER_US  # Of the first.
         self.relay_count = 0  # Those that this node hears.
-        # Most radios hear each other then, and a relay answers within a lap.
-        self.is_mesh_small = grid.lane_count < 2 and not grid.are_turns_limited
 
     def has_records(self) -> bool:
         return bool(self._records or self._lacked_us)
@@ -52,7 +50,7 @@ class Offers:
         since_us = lacked_us.setdefault(record.key, now_us)
         if len(lacked_us) > MAX_TRACKED_RECORD_COUNT:
             del lacked_us[next(iter(lacked_us))]
-        max_lap_count = 0 if self.is_mesh_small else 1 if is_own else MAX_LACK_LAPS
+        max_lap_count = 0 if self._grid.is_small else 1 if is_own else MAX_LACK_LAPS
         lap_count = min(self.relay_count - 1, max_lap_count)
         # Under a duty cycle limit the next filter is minutes away, and a radio has more airtime.
         if self._grid.are_turns_limited or now_us >= since_us + lap_count * self._grid.lap_us:
@@ -67,13 +65,13 @@ class Offers:
 
     def note_presence(self, record: Record) -> None:
         """Take a relay's filter, which probably has `record`."""
-        if self.relay_count >= MAX_SPARSE_COUNT and not self.is_mesh_small:
+        if self.relay_count >= MAX_SPARSE_COUNT and not self._grid.is_small:
             self._lacked_us.pop(record.key, None)
 
     def note_other_supplier(self, record: Record) -> None:
         """Take another node's send of a lacked record. Later lacks renew what it does not send."""
         is_own = record.owner == self._context.address
-        if self.is_mesh_small and record.key in self._lacked_us and not is_own:
+        if self._grid.is_small and record.key in self._lacked_us and not is_own:
             for key in [each for each in self._lacked_us if each[0] == record.owner]:
                 del self._lacked_us[key]
                 self.remove_record(key)

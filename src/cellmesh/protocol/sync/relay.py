@@ -340,7 +340,7 @@ class Relay:
     def _is_first(self, item: QueuedItem) -> bool:
         """In a small mesh, few readers lack a call after a message's exposure. It then waits."""
         is_spread = item.is_repeat and item.exposure >= MESSAGE_EXPOSURE
-        return item.is_urgent and not (is_spread and self._repair.is_mesh_small)
+        return item.is_urgent and not (is_spread and self._grid.is_small)
 
     def _add_repair(
         self, body: FrameBody, answers: list[QueuedItem], due_bits: int, is_idle: bool, now_us: int
@@ -361,7 +361,7 @@ class Relay:
         )
         repair.summarizer.add_splits(body, int(body.free_bits * (1 - REQUEST_SHARE)))
         if are_answers_first and (self.is_leaf or any(item.demand > 0 for item in mail[1:])):
-            if repair.is_mesh_small and not self.is_leaf:  # A call or a roster change may wait.
+            if self._grid.is_small and not self.is_leaf:  # A call or a roster change may wait.
                 repair.summarizer.add_summaries(body, [CELLS_TOPIC], 1, 1, now_us)
             return
         summary_count, min_score = (IDLE_SUMMARY_COUNT, 0.25) if is_idle else (1, 1.0)

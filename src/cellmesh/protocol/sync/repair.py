@@ -119,7 +119,6 @@ class Repair:
         self._awaited_topics: set[int] = set()  # Those of this node's last requests.
         self.unprompted_records: list[Record] = []  # To be sent, although no filter lacks them.
         self.is_relay = False
-        self.is_mesh_small = offers.is_mesh_small
         self.returned_us = 0  # When this node last heard a turn after a long time without one.
         self.has_progress = False  # A request has had an answer.
         self.unanswered_count = 0
@@ -161,7 +160,7 @@ class Repair:
         range_count = len(item.bounds) - 1
         # A relay finds all its differences in the topic of all records.
         shared_topics = (ALL_TOPIC if self.is_relay else CELLS_TOPIC, *ROW_TOPICS)
-        shared_topics += (CELLS_TOPIC,) * self.is_mesh_small  # There, a backlog would hide a cell.
+        shared_topics += (CELLS_TOPIC,) * self._grid.is_small  # There, a backlog would hide a cell.
         for index, topic in enumerate(item.topics):
             if topic in shared_topics or topic in self._own_topics:
                 hashes = item.hashes[index : index + range_count]
@@ -377,7 +376,7 @@ class Repair:
 
     def _is_mail(self, topic: int) -> bool:
         """Return whether a radio repeats its requests for `topic`, and may take a window."""
-        return topic >= 0 or (topic == CELLS_TOPIC and self.is_mesh_small)
+        return topic >= 0 or (topic == CELLS_TOPIC and self._grid.is_small)
 
     def _is_premature(self, topic: int, now_us: int) -> bool:
         """Return whether differences in `topic` would recur, or would only be apparent.
