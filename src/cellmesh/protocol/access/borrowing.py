@@ -18,7 +18,6 @@ class TurnBorrower:
         self._context = context
         self._grid = grid
         self._heard_turns: deque[int] = deque(maxlen=grid.colour_count)
-        self._sent_turns: deque[int] = deque(maxlen=grid.colour_count)
         self._reserved_turns: dict[int, int] = {}  # By colour: the last turn that was borrowed.
 
     def note_heard_turn(self, slot: int) -> None:
@@ -36,9 +35,6 @@ class TurnBorrower:
         if colour not in free_colours or previous_turn in self._heard_turns:
             return False
         is_reserved = self._reserved_turns.get(colour) == previous_turn
-        if not is_reserved and previous_turn in self._sent_turns:
-            return False  # It has lost that turn, and could not hear who else sent in it.
         if is_borrowed := is_reserved or self._context.rng.random() < BORROW_PROBABILITY:
             self._reserved_turns[colour] = turn
-            self._sent_turns.append(turn)
         return is_borrowed
