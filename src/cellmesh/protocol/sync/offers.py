@@ -69,7 +69,10 @@ class Offers:
             self._lacked_us.pop(record.key, None)
 
     def note_other_supplier(self, record: Record) -> None:
-        """Take another node's send of a lacked record. Later lacks renew what it does not send."""
+        """Take the echo of a record that this node has not sent. Later lacks renew the offers.
+
+        Another radio's send is no such sign, because it may reach no relay.
+        """
         is_own = record.owner == self._context.address
         if self._grid.is_small and record.key in self._lacked_us and not is_own:
             for key in [each for each in self._lacked_us if each[0] == record.owner]:
@@ -100,7 +103,6 @@ class Offers:
 
     def note_repeated_record(self, record: Record, now_us: int) -> None:
         """Take another radio's send. Where echoes take minutes, all holders would join in."""
-        self.note_other_supplier(record)
         if self._grid.are_turns_limited and (offer := self._records.get(record.key)):
             self.remove_record(record.key)
             self._add_record(offer[0], SETTLE_ROUNDS * self._grid.round_us, now_us)
