@@ -25,6 +25,7 @@ from cellmesh.protocol.core.clock import WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.columns import iterate_column
 from cellmesh.protocol.core.confirmations import ConfirmedSets
 from cellmesh.protocol.core.directory import BodyCodec, Directory
+from cellmesh.protocol.core.displaced_places import DisplacedPlaces
 from cellmesh.protocol.core.ends import find_last_end
 from cellmesh.protocol.core.gaps import GapPolicy, MissingMessages
 from cellmesh.protocol.core.grid import get_cell_size_m, is_within_tolerance, quantize_position
@@ -37,6 +38,7 @@ from cellmesh.protocol.core.presence import Presence, view_cell
 from cellmesh.protocol.core.records import (
     CALL_LOG,
     CLIENT_KINDS,
+    DISPLACED_KINDS,
     EMERGENCY,
     END,
     FORK,
@@ -54,17 +56,19 @@ from cellmesh.protocol.core.records import (
     Record,
     create_copy,
     is_newer_cell,
+    is_row_cell,
     is_urgent,
 )
 from cellmesh.protocol.core.roster import Roster
 from cellmesh.protocol.core.rows import TICK_US, Form, Row
+from cellmesh.protocol.core.shown_texts import find_covering_loss
 from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.core.urgency import UrgentLimit
 from cellmesh.protocol.effects import SessionStarted
 from cellmesh.protocol.interface import ConfirmationView, OwnerState, OwnerView, WriteState
 from cellmesh.protocol.provisioning import Member
 from cellmesh.protocol.roster_interface import RosterChange, RosterEntry
-from cellmesh.protocol.values import CellCopy, MessageId
+from cellmesh.protocol.values import PLACE_KINDS, CellCopy, MessageId
 
 RECORD_FORMAT_KEY = "format"
 RECORD_FORMAT_VERSION = 8
@@ -88,6 +92,7 @@ class NodeState:
         self.directory = directory = Directory(context)
         self._owner = Owner(context, clock, store, self._publish_record)
         self._calls = CallLogs(context, store)
+        self._displaced_places = DisplacedPlaces(context, store)
         for cell in iterate_column(store.cells[MEMBER]):
             directory.add_member(cell)
         self.roster = Roster(context, clock, store, directory, catch_up_us)
@@ -106,7 +111,7 @@ class NodeState:
             each.key: each for each in context.load_record(PENDING_RECEIPTS_KEY, (), list[Receipt])
         }
         self._copied_messages: dict[Key, Message] = {}  # Held elsewhere, and not yet reported so.
-        self._identity_holders = IdentityHolders()
+        self._identity_holders = IdentityHolders(catch_up_us)
         self._boot_ids: dict[int, int] = {}  # Of the neighbours.
         self._contact_us, self.first_contact_us = DISTANT_PAST_US, NEVER_US
         self.unacknowledged: dict[Key, Record] = {}  # Made here; no other holder is known.
@@ -286,7 +291,7 @@ class NodeState:
             self._owner.note_clock(was_set)
             self._outbox.note_clock(now_us)
             if (loss_stamp := self._outbox.take_restore_bound(now_us)) is not None:
-                self._owner.report_loss(loss_stamp, now_us)
+                self._write_loss(loss_stamp, now_us)
             self._update_unacknowledged()
         return jump_us
 
@@ -334,6 +339,8 @@ class NodeState:
             if record.owner == self._context.address:
                 self._outbox.confirm_deliveries(record)
         is_new = self.store.get_record(record.key) != old
+        if record.owner == self._context.address and is_new and not isinstance(record, Receipt):
+            self._lower_intact_stamp(now_us)
         if record.owner == self._context.address or (is_new and self._pending_receipts):
             self._update_unacknowledged()
         if isinstance(record, Message):
@@ -353,7 +360,9 @@ class NodeState:
             if record == identity:
                 records += holders.note_identity_holder(holder)
             elif needs_identity(record) and record in self._list_pending_records():
-                records = [record] if holders.note_record_holder(record, holder) else []
+                is_shown = holders.note_record_holder(record, holder, self._contact_us)
+                records = [record] if is_shown else []
+            holders.note_echo(holder, self._contact_us)
             self._update_unacknowledged()
         for each in records:
             self._acknowledge_record(each)
@@ -395,8 +404,11 @@ class NodeState:
 
     def list_attachments(self, record: Record) -> tuple[Record, ...]:
         """Return what a node must get together with `record`, and merge before it."""
+        if isinstance(record, Cell) and record.kind in DISPLACED_KINDS:
+            return ()
         if isinstance(record, Cell):
-            return list_cell_receipts(self.store, record)
+            loss = None if is_urgent(record) else find_covering_loss(self.store, record)
+            return *filter(None, [loss]), *list_cell_receipts(self.store, record)
         return () if isinstance(record, Receipt) else list_message_attachments(self.store, record)
 
     def list_missing_messages(self, sender: int, needs_all: bool) -> list[MissingMessages]:
@@ -448,15 +460,24 @@ class NodeState:
             self._merge_signed_cell(cell, created_us, now_us, False)
         elif kind == CALL_LOG:
             self._calls.merge_log(cell, created_us, now_us)
-        elif owner == self._context.address and kind != FORK:
+        elif owner == self._context.address and kind != FORK and kind not in DISPLACED_KINDS:
             self._merge_own_cell(cell, now_us)
         elif kind in CLIENT_KINDS or kind == END:
-            self.presence.merge_cell(cell, created_us, now_us)
+            old = self.store.cells[kind][owner]
+            if self.presence.merge_cell(cell, created_us, now_us) and old and kind in PLACE_KINDS:
+                self._displaced_places.note_replacement(old, cell)
         elif is_newer_cell(cell, self.store.cells[kind][owner]):
             self.store.set_cell(cell, created_us)
             self.store.store_cell(cell)
             if kind == FORK and owner != self._context.address:
                 self._inbox.note_fork(cell)
+            elif kind == LOSS:
+                self.presence.note_loss(owner, now_us)
+                self._displaced_places.publish_cells(owner)
+            elif kind in DISPLACED_KINDS and owner == self._context.address:
+                self._owner.move_place(cell, now_us)
+            elif kind in DISPLACED_KINDS:
+                self._displaced_places.publish_cells(owner)
             elif kind == MEMBER and not self.directory.is_on_roster(owner):
                 is_first = self.directory.get_member(owner) is None
                 self.presence.note_alive((owner,), created_us, now_us)
@@ -483,8 +504,21 @@ class NodeState:
         if is_new := loss is None or loss.stamp < recovered_stamp:
             self._owner.has_lost_disk = True
             bound = self._outbox.compute_loss_bound(recovered_stamp, now_us)
-            self._owner.report_loss(bound, now_us)
+            self._write_loss(bound, now_us)
         return is_new
+
+    def _write_loss(self, stamp: int, now_us: int) -> None:
+        self._owner.report_loss(stamp, self._outbox.find_intact_stamp(stamp), now_us)
+
+    def _lower_intact_stamp(self, now_us: int) -> None:
+        """Call this after an own message or loss cell is merged, which may disprove the value."""
+        loss = self._owner.get_cell(LOSS)
+        if (
+            loss
+            and loss.value
+            and (stamp := self._outbox.find_intact_stamp(loss.value)) != loss.value
+        ):
+            self._owner.report_loss(loss.stamp, stamp, now_us)
 
     def _merge_signed_cell(
         self, cell: Cell, created_us: int, now_us: int, is_written_here: bool
@@ -523,11 +557,13 @@ class NodeState:
         is_below_ring = store.is_below_ring(message)
         if is_below_ring and not (store.may_retain(message) or self._inbox.can_deliver(message)):
             self._inbox.note_superseded_message(message)
-            return
-        merged = store.add_message(message)
+            if not store.may_retain(message):  # It has revealed no fork.
+                return
+        merged = store.insert_message(message)
         store.note_created(message, sent_us)
         if merged is not None:
             self._inbox.advance_cursor(sender, now_us)
+            store.release_superseded_messages(merged)
             for oldest in [merged] if is_below_ring else store.list_excess_messages(merged):
                 self._gaps.resolve_message(oldest, now_us)
                 store.evict_message(oldest)
@@ -539,7 +575,7 @@ class NodeState:
         if loss := self._owner.get_cell(LOSS):
             stamp = self._outbox.find_unproven_eviction()
             if stamp is not None and stamp > loss.stamp:
-                self._owner.report_loss(stamp, now_us)
+                self._write_loss(stamp, now_us)
 
     def _publish_record(self, record: Receipt | Cell) -> None:
         """A fork cell needs no acknowledgement: each node that holds both branches makes one."""
@@ -559,7 +595,9 @@ class NodeState:
         if identity := self._owner.get_cell(MEMBER):
             records = self._identity_holders.filter_pending_records(records, identity)
         self.unacknowledged = {
-            each.key: each for each in records if each.key not in self._copied_messages
+            each.key: each
+            for each in records
+            if each.key not in self._copied_messages and not is_row_cell(each)
         }
 
     def _list_pending_records(self) -> list[Record]:
