@@ -27,7 +27,7 @@ from cellmesh.protocol.core.gaps import IDENTITY_NUMBERS, MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.recipients import list_recipients, map_recipient_names
-from cellmesh.protocol.core.records import MEMBER, Message, Record, is_ring_ahead
+from cellmesh.protocol.core.records import FORK, LOSS, MEMBER, Message, Record, is_ring_ahead
 from cellmesh.protocol.core.rows import TICK_US
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.provisioning import Member
@@ -265,7 +265,8 @@ class Repair:
                 del self._ring_proofs[sender]
         item_count = len(body.items)
         for sender, item in list(self._forwarded_requests.items()):
-            if not self.is_relay or body.add_item(item, None, reserved_bits):
+            item = self._remove_held_numbers(item)
+            if not (self.is_relay and item.numbers) or body.add_item(item, None, reserved_bits):
                 del self._forwarded_requests[sender]
         senders = sorted(self._requests_due_us, key=self._requests_due_us.__getitem__)
         senders = [each for each in senders if self._requests_due_us[each][0] <= now_us]
@@ -318,6 +319,15 @@ class Repair:
         start = split_range(entries, 0, end, [record_count])[-1]
         entries = [each for each in entries if each.key >= start]
         self._add_filter(body, Filter(ALL_TOPIC, start, end, 0, 0), entries, reserved_bits)
+
+    def _remove_held_numbers(self, item: MissingMessages) -> MissingMessages:
+        """Neighbours would answer for those too. After a lost disk, a number may be ambiguous."""
+        store = self._state.store
+        if store.cells[LOSS][item.sender] or store.cells[FORK][item.sender]:
+            return item
+        held = item.select_messages(store.rings.get(item.sender, {}))
+        numbers = set(item.numbers) - {each.number for each in held if each.body is not None}
+        return item._replace(numbers=tuple(sorted(numbers)))
 
     def _claim_forwarding(self, item: MissingMessages, numbers: set[int], now_us: int) -> bool:
         """Return whether to repeat a relay's request, of which this node lacks `numbers`.
