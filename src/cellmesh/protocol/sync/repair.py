@@ -159,8 +159,9 @@ class Repair:
             self.unprompted_records += self.custody.take_messages(reception.origin.sender)
         range_count = len(item.bounds) - 1
         # A relay finds all its differences in the topic of all records.
-        shared_topics = (ALL_TOPIC if self.is_relay else CELLS_TOPIC, *ROW_TOPICS)
-        shared_topics += (CELLS_TOPIC,) * self._grid.is_small  # There, a backlog would hide a cell.
+        shared_topics = {ALL_TOPIC if self.is_relay else CELLS_TOPIC, *ROW_TOPICS}
+        if self._grid.is_small:  # A backlog of messages would delay a cell.
+            shared_topics.add(CELLS_TOPIC)
         for index, topic in enumerate(item.topics):
             if topic in shared_topics or topic in self._own_topics:
                 hashes = item.hashes[index : index + range_count]
