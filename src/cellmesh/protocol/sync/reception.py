@@ -71,7 +71,7 @@ class RecordReceiver:
             relay.acknowledgements.add_exposure(record, exposure * is_whole)
             # A relay repeats only its own records until they are acknowledged.
             is_awaited = not origin.is_turn or self._is_author(origin.sender, record)
-            if is_awaited and self._is_covered(record, origin.sender):
+            if is_awaited and not relay.is_busy_leaf and self._is_covered(record, origin.sender):
                 relay.acknowledgements.add_record(record, demand)
                 if is_new or origin.sender == record.owner:
                     self._repair.custody.add_record(record)
@@ -110,7 +110,7 @@ class RecordReceiver:
             if old is not None:
                 self._offers.remove_record(old.key)
             if new is not None:
-                self._uplink.window.calls.note_record(new, now_us)
+                self._uplink.window.note_record(new, now_us)
             if self.relay is None:
                 if new is not None and new.key in self._state.unacknowledged:
                     self._uplink.note_own_record(new, now_us)
