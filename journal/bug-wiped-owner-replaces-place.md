@@ -16,5 +16,6 @@
 | A flag on the first use of a cell | It changes every place on the air |
 
 **Still open.** If the owner never hears any other record of its lost disk, no node writes `LOSS`, and the place stays on the readers' disks unlisted
-(`test_place_of_a_wiped_owner_does_not_replace_an_unseen_one` without a status). It is also lost if all 16 cells are in use.
+(`test_place_of_a_wiped_owner_does_not_replace_an_unseen_one` without a status). It is also lost if all 16 cells are in use, or if the new disk creates, deletes and again creates a place in that cell before it hears anything
+(7 of 1,500 random histories): readers and the owner keep one replaced version for each cell.
 A deleted place can return if only a reader that missed the deletion is left.

@@ -111,6 +111,27 @@ def test_restored_owner_moves_no_place_that_its_lost_disk_has_deleted(ana, ben):
     assert_places([HELISPOT], ana, ben)
 
 
+@pytest.mark.parametrize(
+    "is_reused",
+    [False, pytest.param(True, marks=expect_miss("journal/bug-wiped-owner-replaces-place.md"))],
+)
+def test_unseen_places_outlast_the_deletion_of_a_new_one(ana, ben, is_reused):
+    ana.write_status("on scene")
+    for index, place in enumerate((HAZARD, SPRING)):
+        write_place(ana, index, place, ben)
+    ana.wipe()
+    new_places = [HELISPOT._replace(place_id=place_id) for place_id in (4, 5, 6)]
+    for index, place in ((1, new_places[2]), (0, new_places[0]), (1, None)):
+        write_place(ana, index, place, ben)
+    if is_reused:
+        write_place(ana, 1, new_places[1], ben)
+    exchange_records(ana, ben)
+    expected = {HAZARD, SPRING, *new_places[: 1 + is_reused]}
+    places = set(list_places(ben.view_owner(ana)))
+    assert expected - {SPRING} <= places <= expected
+    check_limit([len(expected - places)], 0, 1)
+
+
 def test_client_deletes_a_moved_place_for_good(ana, ben, cho):
     ana.write_status("on scene")
     write_place(ana, 3, HAZARD, ben, cho)

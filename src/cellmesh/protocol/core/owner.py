@@ -304,14 +304,14 @@ class Owner:
         )
 
     def _find_target_kind(self, source_kind: int, value: str) -> int | None:
-        """A cell with a deletion goes before an empty one, which may hide another unseen place."""
+        """An empty cell goes first: a reuse would raise a `seen_stamp` above unseen places."""
         places = {kind: own for kind, own in self._own.items() if kind in PLACE_KINDS}
         kinds = [kind for kind, own in places.items() if own.source_kind == source_kind]
         if value != DELETED_PLACE and not any(
             have_same_id(x.value, value) for x in places.values()
         ):
-            kinds += sorted(kind for kind, own in places.items() if own.value == DELETED_PLACE)
             kinds += (kind for kind in PLACE_KINDS if kind not in places)
+            kinds += sorted(kind for kind, own in places.items() if own.value == DELETED_PLACE)
         return next(iter(kinds), None)
 
     def _is_guess(self, kind: int) -> bool:
