@@ -14,7 +14,9 @@ After a night off, half of the radios with a set position did too.
 stops unreported, all by cause 3. A radio whose slot leaves no time for a retry now also sends extra frames: 0 of 400.
 
 **Still open.** Ten statuses do not fit into the eight windows of a shutdown, so a third of them stay behind, and readers are told so.
-A full row with old stamps does not fit into a report either, so a status can stay `last_known` for minutes after a night off.
-Coding the telemetry's stamp against the position's would save about 14 of the 15 excess bits, and only if both are equally old. It was not built.
 
-**Tests.** tests/field_faults/test_crew_stops.py, of which the last is an expected failure.
+**A full row with old stamps did not fit into a report either,** so all radios competed for the window, and a status stayed `last_known` for minutes after a night off.
+Such a row now has a layout of its own, without the flags and with a code for long ages: 19 bits less after 11 hours, where 15 were needed. No other row changes.
+Coding the telemetry's stamp against the position's would have saved 14. A stamp within a tick, as of a write in the first seconds of a boot, still needs the window.
+
+**Tests.** tests/field_faults/test_crew_stops.py, tests/protocol/test_old_rows.py.

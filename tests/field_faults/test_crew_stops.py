@@ -10,7 +10,6 @@ from cellmesh.scenario.bundled import EXAMPLES_DIRECTORY
 from cellmesh.scenario.loading import load_scenario
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
-from tests.support.open_bugs import check_limit, expect_miss, measure_wait_s
 
 CREWS = [[f"{crew}-{index}" for index in range(10)] for crew in ("crew01", "crew02")]
 NIGHT_S = 40_000
@@ -62,7 +61,6 @@ def test_each_stop_of_a_radio_with_an_old_position_is_reported(morning_mesh):
     assert list_unreported_stops(morning_mesh, CREWS[0]) == []
 
 
-@expect_miss("journal/bug-stops-of-a-crew-unreported.md")
 def test_status_of_a_radio_with_an_old_position_is_readable_within_two_minutes(morning_mesh):
     def count_withheld_statuses():
         views = [morning_mesh.get_owner("coordinator", name) for name in (*CREWS[0], *CREWS[1])]
@@ -71,5 +69,4 @@ def test_status_of_a_radio_with_an_old_position_is_readable_within_two_minutes(m
         return sum(CellKind.STATUS not in view.cells for view in views)
 
     morning_mesh.advance(1)
-    wait_s = measure_wait_s(morning_mesh, lambda: not count_withheld_statuses(), 1200, 10)
-    check_limit([wait_s], 120, 1200)
+    morning_mesh.wait_until(lambda: not count_withheld_statuses(), 120, 10)

@@ -46,11 +46,14 @@ MAX_COORDINATE_BITS = 30  # The Earth needs 29 on the finest grid.
 GRID_LIMIT = 1 << MAX_COORDINATE_BITS - 1
 RICE_ORDER_BITS = 3
 CALL_LAYOUT = len(Form)  # A full row with a call hash.
+OLD_LAYOUT = CALL_LAYOUT + 1  # A full row whose cells are old, undated and stamped with a tick.
 # The most frequent first. None is a fix whose stamp is the start of its row's tick.
-LAYOUTS = (None, Form.HEARTBEAT, Form.FULL, Form.FIX, CALL_LAYOUT)
+LAYOUTS = (None, Form.HEARTBEAT, Form.FULL, Form.FIX, CALL_LAYOUT, OLD_LAYOUT)
 AGE_ORDER = 1  # Of the ticks from a row to its frame.
 MAX_HEADER_GAP = 2  # Rows of closer addresses mostly have one layout and age.
 CELL_TICK_ORDER = 2  # Of the difference from the row's tick.
+OLD_TICK_ORDER = 13  # 14 bits reach 68 hours, so a row fits into a report after a weekend.
+MIN_OLD_TICK_COUNT = 64  # From this age on, that is the shorter code.
 MAX_TICK_COUNT = MAX_STAMP_CODE // TICK_MS
 SUBTICK_BITS = 5  # For the seconds.
 DIFFERENCE_ORDER = 3  # Crew members are about 4 grid cells apart on each axis.
@@ -123,6 +126,8 @@ def write_rows(
             value, size_bits = value << width | code, size_bits + width
         previous = header if gap <= MAX_HEADER_GAP else None  # It is probably of the same crew.
         layout = CALL_LAYOUT if text_hash > TEXT_HASH_MASK else form
+        if undated_kinds and _has_old_layout(row):
+            layout = OLD_LAYOUT
         header = (None if is_short else layout, frame_tick - tick)
         if header == previous:
             code = width = 1
@@ -157,9 +162,28 @@ def _encode_details(writer: BitWriter, row: Row) -> None:
             write_value(writer, TELEMETRY, row.telemetry.value)
 
 
+def _has_old_layout(row: Row) -> bool:
+    max_stamp = (row.tick - MIN_OLD_TICK_COUNT) * TICK_MS
+    return (
+        row.form is FULL_FORM
+        and row.undated_kinds == ROW_KINDS
+        and row.text_hash <= TEXT_HASH_MASK
+        and all(x and x.stamp <= max_stamp and not x.stamp % TICK_MS for x in row[3:5])
+    )
+
+
+def _read_old_stamps(reader: BitReader, row_tick: int) -> Stamps:
+    ages = [reader.read_unsigned(OLD_TICK_ORDER, MAX_TICK_COUNT) for _ in ROW_KINDS]
+    return (row_tick - ages[0]) * TICK_MS, (row_tick - ages[1]) * TICK_MS, ROW_KINDS
+
+
 def _write_stamps(writer: BitWriter, row: Row) -> None:
     """A regular row has each cell of its form, dated, and stamped with a tick up to the row's."""
     cells = (row.position, row.telemetry)[: row.form]
+    if row.undated_kinds and _has_old_layout(row):
+        for old in filter(None, cells):
+            writer.write_unsigned(row.tick - old.stamp // TICK_MS, OLD_TICK_ORDER)
+        return
     is_regular, row_ms = not row.undated_kinds, row.tick * TICK_MS
     for cell in cells:
         if cell is None or cell.stamp % TICK_MS or cell.stamp > row_ms:
@@ -257,6 +281,8 @@ def read_rows(reader: BitReader, origin: FrameOrigin) -> Rows:
         stamps: Stamps = (None, None, ())
         if layout is None:
             form, stamps = FIX_FORM, (tick * TICK_MS, None, ())
+        elif layout == OLD_LAYOUT:
+            form, stamps = FULL_FORM, _read_old_stamps(reader, tick)
         elif (form := FULL_FORM if layout == CALL_LAYOUT else FORMS[layout]) is not HEARTBEAT_FORM:
             stamps = _read_stamps(reader, form, tick)
         position_ms, telemetry_ms, undated_kinds = stamps
