@@ -154,3 +154,6 @@ All five were the product's.
 | 3022 | `later_write_displaced` | [A write on a lagging clock, without a wall clock](bug-earlier-write-wins-after-lost-disk.md#still-open). Open |
 | 3087 | `avoidable_gap_notice` | The only holder heard the requests for 19 minutes, while calls, a call log in fragments and a ring of 128 filled its turns. The other three radios lacked the message, which let their timeouts run |
 | 9105127 (`--roster`) | None any more | Other collisions have removed its [two lost disks](bug-earlier-write-wins-after-lost-disk.md#guesses-at-readers). It still has stalls |
+
+Seed 40156 (`message_reordered`) was the checker's. It judged whether an overtaking message preceded the reset notice by the order of the sends, so it counted a second lost disk's messages, which the reader
+got after the notice. It now also compares the times of the deliveries. Test: `test_message_of_a_second_lost_disk_is_announced_if_it_follows_the_notice`.

@@ -93,6 +93,29 @@ def test_reader_that_knew_a_wiped_session_needs_a_reset_notice(
     assert history.count_violations() == ({} if is_excused and arrival != "unmarked" else {kind: 1})
 
 
+@pytest.mark.parametrize(("second_s", "expected"), [(50, {}), (35, {"message_reordered": 1})])
+def test_message_of_a_second_lost_disk_is_announced_if_it_follows_the_notice(
+    history, second_s, expected
+):
+    """Only the second disk knew of a loss, so only its message needs a notice before it."""
+    status = history.write(0, 2, "known")
+    first = send_acknowledged_message(history)
+    history.restart(0, 15, "wipe")
+    history.store_copy(17, status, status)
+    second = history.send(0, 18, "node-1")
+    history.restart(0, 20, "wipe")
+    third = history.send(0, 30, "node-1")
+    history.deliver(1, 31, third)
+    steps = {
+        second_s: lambda: history.deliver(1, second_s, second, is_late=True),
+        40: lambda: history.notice_reset(1, 40, third),
+    }
+    for time_s in sorted(steps):
+        steps[time_s]()
+    history.deliver(1, 60, first, is_late=True)
+    assert history.count_violations() == expected
+
+
 @pytest.mark.parametrize("has_reset", [True, False])
 @pytest.mark.parametrize(("snapshot_s", "expected"), [(5, {}), (15, {"message_reordered": 1})])
 def test_restore_within_a_known_session_excuses_only_the_lost_messages(

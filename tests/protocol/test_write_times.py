@@ -125,6 +125,17 @@ def restore_undated_status_of_five_boots_ago(ana, ben, _):
     ana.restart(snapshot)
 
 
+def write_on_a_paused_mesh_clock_without_a_wall_clock(ana, ben, cho):
+    paused_disk = cho.take_snapshot()
+    ana.timeline.advance(600)
+    ben.merge_records(ana.write_status("earlier"))
+    ana.wall_clock_error_s = cho.wall_clock_error_s = None
+    cho.boot(paused_disk)
+    ana.wipe().synchronize_clocks(cho)
+    ana.write_status("later")
+    ana.restart()
+
+
 UNORDERED_HISTORIES = [lose_two_disks_within_seconds, restore_undated_status_of_five_boots_ago]
 
 
@@ -143,7 +154,9 @@ def test_no_node_shows_an_earlier_status_that_nothing_orders(ana, ben, cho, play
 
 
 @mark_open_bug(EarlierWriteStoredError)
-@pytest.mark.parametrize("play_history", UNORDERED_HISTORIES)
+@pytest.mark.parametrize(
+    "play_history", [*UNORDERED_HISTORIES, write_on_a_paused_mesh_clock_without_a_wall_clock]
+)
 def test_later_status_is_kept_although_nothing_orders_it(ana, ben, cho, play_history):
     play_history(ana, ben, cho)
     if (values := exchange_statuses(ana, ben)) != {"later"}:

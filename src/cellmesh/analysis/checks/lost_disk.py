@@ -185,9 +185,15 @@ class InboxExemptions:
         self, message: Message, later_messages: list[Message], resets: Iterable[ResetNotice]
     ) -> list[Message]:
         """Return the overtaking messages that came before the first notice, or else all."""
-        orders = (reset.newest_order for reset in resets if self._concerns_loss(reset, message))
-        last_order = min(orders, default=-1)
-        return [each for each in later_messages if each.order <= last_order] or later_messages
+        notices = (each for each in resets if self._concerns_loss(each, message))
+        if (first := min(notices, key=lambda each: each.newest_order, default=None)) is None:
+            return later_messages
+        return [
+            each
+            for each in later_messages
+            if each.order <= first.newest_order
+            and each.delivered_us.get(first.event.node, 0) <= first.event.time_us
+        ] or later_messages
 
     def _is_inherited(self, message: Message, time_us: int) -> bool:
         synced_us = message.get_first_held_us(message.sender)
