@@ -7,7 +7,7 @@ import pytest
 from cellmesh.node.writes import PositionWrite, StatusWrite
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.core.records import STATUS
-from cellmesh.protocol.sync import index, repair, summaries
+from cellmesh.protocol.sync import index, summaries
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.values import RING_SIZE, CellKind
 from cellmesh.scenario import limits
@@ -73,11 +73,12 @@ def test_false_matches_do_not_keep_a_record_on_the_only_radio_that_holds_it(
     start_mesh, monkeypatch, hash_bits
 ):
     """With one bit, every other summary of a differing range matches."""
-    for module in (repair, summaries):
+    compute_range_hash = index.compute_range_hash
+    for module in (index, summaries):
         monkeypatch.setattr(
             module,
             "compute_range_hash",
-            lambda digest, salt: index.compute_range_hash(digest, salt) % (1 << hash_bits),
+            lambda digest, salt: compute_range_hash(digest, salt) % (1 << hash_bits),
         )
     mesh = start_mesh([f"radio-{number}" for number in range(6)], duration_s=4000)
     *others, owner, holder = range(7)

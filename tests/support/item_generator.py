@@ -118,7 +118,7 @@ class ItemGenerator:
         return frames.CallMarker()
 
     def _draw_peer_marker(self):
-        return frames.PeerMarker()
+        return frames.PeerMarker(self._rng.choice((None, self._rng.randrange(MAX_NODE_COUNT))))
 
     def _draw_stamp(self):
         """Return a recent, a future or a converted stamp."""
@@ -261,6 +261,7 @@ class ItemGenerator:
         return topic, tuple(sorted(bounds, reverse=True))
 
     def _draw_summary(self):
+        has_counts = self._rng.random() < 0.5
         topic, bounds = self._draw_range(8)
         count = len(bounds) - 1
         if count == 1 and topic >= 0:
@@ -269,7 +270,9 @@ class ItemGenerator:
         topics = tuple(range(topic, topic + count // (len(bounds) - 1)))
         if len(topics) > 1 and self._rng.random() < 0.5:
             topics = (topic, *(self._draw_recipient() for _ in topics[1:]))
-        return frames.Summary(topics, bounds, hashes)
+        counts = tuple(self._draw_integer(1000) for _ in hashes if has_counts)
+        hashes = tuple(count and x for x, count in zip(hashes, counts, strict=False)) or hashes
+        return frames.Summary(topics, bounds, hashes, counts)
 
     def _draw_filter(self):
         (topic, (end, start)), unit_bits = self._draw_range(2), repair_codec.FILTER_SIZE_UNIT_BITS

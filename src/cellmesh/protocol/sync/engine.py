@@ -279,13 +279,17 @@ class Gossip:
         )
         is_dense = len(margins_db) > MAX_SPARSE_COUNT
         self.uplink.reporter.has_many_repeaters = self._liveness.has_many_repeaters = is_dense
-        self._peers.is_enabled = is_dense and not self._backbone.is_relay
         self._offers.expire_records(now_us)
         # A radio that was cut off relays until it has a route, but needs no other node's mail.
         backbone = self._backbone
-        is_leaf = is_dense and not (context.is_repeater or backbone.has_dependent_radio(now_us))
+        repair = self._repair
+        repair.note_repeater_count(len(margins_db), now_us)
+        is_leaf = repair.absences.is_dense and not (
+            context.is_repeater or backbone.has_dependent_radio(now_us)
+        )
         is_quiet = not is_dense and backbone.is_leaf(now_us)
-        self._repair.set_role(backbone.is_relay and not (is_leaf or is_quiet), now_us)
+        repair.set_role(backbone.is_relay and not (is_leaf or is_quiet), now_us)
+        self._peers.is_enabled = repair.absences.is_dense and not repair.is_relay
         if not self._backbone.is_relay:
             self.relay, self._window.are_turns_lost = None, False
         elif self.relay is None:

@@ -14,7 +14,7 @@ A header is in no topic.
 
 import bisect
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from functools import reduce
 from operator import itemgetter, xor
 from typing import NamedTuple
@@ -27,6 +27,7 @@ from cellmesh.protocol.core.records import (
     SITE,
     TELEMETRY,
     Cell,
+    Key,
     Message,
     Record,
     compute_fingerprint,
@@ -75,6 +76,17 @@ def _mix_bits(value: int, salt: int) -> int:
 
 def compute_range_hash(digest: int, salt: int) -> int:
     return _mix_bits(digest, salt) >> 64 - SUMMARY_HASH_BITS
+
+
+def is_range_match(value: int, count: int | None, salt: int, entries: Sequence[IndexEntry]) -> bool:
+    """Return whether `entries` have the hash `value` of a summary, and its `count`, if any."""
+    if count is not None and (count != len(entries) or not count):
+        return count == len(entries)
+    return compute_range_hash(compute_digest(entries), salt) == value
+
+
+def omit_entries(entries: list[IndexEntry], keys: Container[Key]) -> list[IndexEntry]:
+    return [each for each in entries if each.records[0].key not in keys]
 
 
 def compute_filter_bits(entry: IndexEntry, size_bits: int, salt: int) -> int:

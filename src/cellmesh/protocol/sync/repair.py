@@ -2,7 +2,8 @@
 
 1. A relay sends salted hashes of ranges of a topic (`summaries.py`).
 2. A node that wants the topic, and differs in a range, sends a salted Bloom filter of its records
-   there. If that does not fit, it asks for hashes of smaller ranges.
+   there. If that does not fit, it asks for hashes of smaller ranges. Among many relays a summary
+   also has counts, and a node that holds more than its sender seldom sends a filter.
 3. A holder offers each record that is not in a filter. A relay that cannot explain a filter's bits
    sends its own, so records also travel from radios to relays.
 4. A reader that knows which messages it waits for requests them by number.
@@ -10,13 +11,13 @@
 It cannot stall while each link delivers some frames. Records change only by exact data: nothing is
 solved for. Every topic is summarized again and again, over all its keys. Each hash and filter has
 a new salt, so no false match recurs. A range that is too large gets smaller at each step. A
-difference is dropped unrequested only after its range has changed or matched, and the next summary
+difference is dropped unrequested only after its range has changed or matched, and a later summary
 restores it. Answers wait in one FIFO queue, which has a share of the turns (`relay.py`). Only what
 an urgent message waits for overtakes the others, and for a limited time (`queue.py`).
 """
 
 from collections.abc import Callable
-from functools import reduce
+from functools import partial, reduce
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -31,17 +32,27 @@ from cellmesh.protocol.core.records import FORK, LOSS, MEMBER, Message, Record, 
 from cellmesh.protocol.core.rows import TICK_US
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.provisioning import Member
+from cellmesh.protocol.sync.absences import Absences
 from cellmesh.protocol.sync.custody import Custody
+from cellmesh.protocol.sync.differences import (
+    Difference,
+    KeyRange,
+    list_unresolved_differences,
+    merge_differences,
+    sort_differences,
+)
 from cellmesh.protocol.sync.index import (
     IndexEntry,
     RecordIndex,
     compute_digest,
     compute_filter_bits,
-    compute_range_hash,
+    is_range_match,
     list_topics,
+    omit_entries,
     split_range,
 )
 from cellmesh.protocol.sync.offers import Offers
+from cellmesh.protocol.sync.overheard import OverheardMessages
 from cellmesh.protocol.sync.summaries import Summarizer, find_settled_bound
 from cellmesh.protocol.sync.undelivered import UndeliveredMessages
 from cellmesh.protocol.values import RING_SIZE
@@ -68,6 +79,8 @@ SWEEP_SLACK_COUNT = 8  # Its upper bound is the shortest among a quarter of so m
 READERS_PER_ROUND = 100  # The readers of a topic spread their requests over time at this rate.
 MAX_REQUEST_COUNT = 3  # For mail, by a radio, without a new summary.
 MAX_DIFFERENCE_COUNT = 12  # For one topic. A node keeps the newest.
+# Of the ranges in which a relay has fewer records. It may still have one that this node lacks.
+SURPLUS_REQUEST_SHARE = 1 / 32
 FORWARDING_LAPS = 3  # A neighbour has repeated a request by then.
 MAX_REQUEST_INTERVAL_LAPS = 64  # For a message that only delays messages for other nodes.
 
@@ -79,13 +92,6 @@ class Reception(NamedTuple):
     exposure: float  # The share of this node's readers that the frame is taken to have reached.
     demand: float  # The exposure that an answer needs, or 0 if this node should not answer.
     is_local: bool = False  # A radio's turn where repeaters are heard, which may have missed it.
-
-
-class Difference(NamedTuple):
-    start: int
-    end: int
-    digest: int  # Of this node's records in the range, when it was found to differ.
-    request_count: int = 0
 
 
 class Repair:
@@ -108,6 +114,8 @@ class Repair:
         self.index = RecordIndex(state)
         self.summarizer = Summarizer(context, grid, self.index)
         self.custody = Custody(context, state.store)
+        self.absences = Absences(grid, state.clock)
+        self.overheard = OverheardMessages()
         self._differences: dict[int, list[Difference]] = {}  # By topic, newest first.
         self._topics_due_us: dict[int, int] = {}
         self._requests_due_us: dict[int, tuple[int, int]] = {}  # By sender, with the interval.
@@ -120,6 +128,7 @@ class Repair:
         self.unprompted_records: list[Record] = []  # To be sent, although no filter lacks them.
         self.is_relay = False
         self.returned_us = 0  # When this node last heard a turn after a long time without one.
+        self.need_count = 0  # It grows whenever this node learns of mail that it lacks.
         self.has_progress = False  # A request has had an answer.
         self.unanswered_count = 0
         self.held_until_us = 0  # Requests wait so long for the answers of peers.
@@ -129,8 +138,19 @@ class Repair:
         if new is not None and not self._awaited_topics.isdisjoint(list_topics(new)):
             self._awaited_topics.clear()
             self.has_progress = True
+        if new is not None and self._differences and self._is_dense_reader():
+            for topic in sorted(self._differences.keys() & list_topics(new)):  # Or peers are asked.
+                unresolved = self._list_unresolved_differences(topic)
+                self._set_differences(topic, 0, NEVER_US, unresolved, now_us)
         if isinstance(new, Message) and new.owner != self._context.address:
             self._plan_request(new, now_us)
+
+    def note_repeater_count(self, count: int, now_us: int) -> None:
+        self.absences.note_repeater_count(count, now_us)
+        self.summarizer.has_counts = self.absences.is_dense
+
+    def has_peer_requests(self) -> bool:
+        return bool(self._requests_due_us or self._differences.keys() - ROW_TOPICS)
 
     def set_role(self, is_relay: bool, now_us: int) -> None:
         """A relay wants every message, because it passes them on."""
@@ -153,6 +173,8 @@ class Repair:
         return due_us if due_us > self.held_until_us else self.held_until_us
 
     def receive_summary(self, item: Summary, reception: Reception, now_us: int) -> None:
+        if reception.origin.sender in self._grid.initial_colours:
+            self.absences.note_summary(reception.origin.time_us, now_us)
         if self.is_relay:
             self.summarizer.note_heard_summary(item, reception.exposure, now_us)
         else:
@@ -164,10 +186,9 @@ class Repair:
             shared_topics.add(CELLS_TOPIC)
         for index, topic in enumerate(item.topics):
             if topic in shared_topics or topic in self._own_topics:
-                hashes = item.hashes[index : index + range_count]
-                self._compare_hashes(
-                    Summary((topic,), item.bounds, hashes), reception.origin.salt, now_us
-                )
+                part = slice(index, index + range_count)
+                summary = Summary((topic,), item.bounds, item.hashes[part], item.counts[part])
+                self._compare_hashes(summary, reception.origin.salt, now_us)
 
     def receive_filter(self, item: Filter, reception: Reception, now_us: int) -> None:
         topic, start, end, size_bits, bits = item
@@ -283,12 +304,13 @@ class Repair:
     def add_peer_requests(self, body: FrameBody) -> None:
         """Add the requests for all known differences in records, which stay due for the relays."""
         for sender in self._requests_due_us:
-            for item in self._state.list_missing_messages(sender, False):
+            requests = self._state.list_missing_messages(sender, False)
+            for item in self._list_chain_requests(sender, requests):
                 body.add_item(item)
         for topic in sorted(self._differences.keys() - ROW_TOPICS, reverse=True):
-            for start, end, digest, _ in self._differences[topic]:
-                if compute_digest(entries := self.index.list_entries(topic, start, end)) == digest:
-                    self._add_filter(body, Filter(topic, start, end, 0, 0), entries, 0)
+            differences = self._list_unresolved_differences(topic)
+            while differences:
+                del differences[: self._add_joint_filter(body, topic, differences, 0, 0) or 1]
 
     def list_peer_answers(
         self, item: Filter | MissingMessages, origin: FrameOrigin
@@ -350,40 +372,54 @@ class Repair:
     def _compare_hashes(self, item: Summary, salt: int, now_us: int) -> None:
         if self._is_premature(topic := item.topics[0], now_us):
             return
-        differences = []
-        for (end, start), value in zip(pairwise(item.bounds), item.hashes, strict=True):
+        found, matches = [], []
+        for index, (end, start) in enumerate(pairwise(item.bounds)):
             entries = self.index.list_entries(topic, start, end)
-            if compute_range_hash(digest := compute_digest(entries), salt) == value:
-                continue
+            count = item.counts[index] if item.counts else None
+            is_match = partial(is_range_match, item.hashes[index], count, salt)
             # The uplink already sends this node's own records.
-            pending = [
-                each for each in entries if each.records[0].key in self._state.unacknowledged
-            ]
-            if not pending or compute_range_hash(digest ^ compute_digest(pending), salt) != value:
-                differences.append(Difference(start, end, digest))
-        if topic >= 0 and not self.is_relay and self._offers.relay_count >= MAX_SPARSE_COUNT:
-            differences = self._narrow_differences(item, differences)
-        if differences or not self.is_relay:  # A relay may still differ from a third one.
-            self._set_differences(topic, item.bounds[-1], item.bounds[0], differences, now_us)
+            if is_match(entries) or is_match(omit_entries(entries, self._state.unacknowledged)):
+                matches.append((start, end))
+            elif (
+                count is None
+                or count >= len(entries)
+                or self._context.rng.random() < SURPLUS_REQUEST_SHARE
+            ):
+                expected_count = 0 if self.is_relay else count or 0
+                found.append(Difference(start, end, compute_digest(entries), 0, expected_count))
+            elif self.is_relay:
+                self.summarizer.note_need(topic, True, now_us)
+            elif is_match(omit_entries(entries, self.overheard)):
+                for record in self.overheard.note_lack(entries):
+                    self._offers.note_overheard_record(record, False, now_us)
+        if topic not in ROW_TOPICS and self._is_dense_reader():
+            self._merge_differences(topic, found, matches, now_us)
+        elif found or not self.is_relay:  # A relay may still differ from a third one.
+            self._set_differences(topic, item.bounds[-1], item.bounds[0], found, now_us)
 
-    def _narrow_differences(self, item: Summary, found: list[Difference]) -> list[Difference]:
-        """Return `found`, with what earlier summaries add to it.
+    def _merge_differences(
+        self, topic: int, found: list[Difference], matches: list[KeyRange], now_us: int
+    ) -> None:
+        known = self._differences.get(topic, [])
+        self.need_count += topic >= 0 and bool(found) and not known
+        merged = merge_differences(self.index, topic, known, found, matches)
+        self._set_differences(topic, 0, NEVER_US, merged, now_us)
+        if (missed := self.absences.take_missed_range(found, now_us)) is None:
+            return
+        self.need_count += 1
+        for each in (*self._own_topics, CELLS_TOPIC):
+            digest = compute_digest(self.index.list_entries(each, *missed))
+            # It may lack nothing there, so it has one request less, and no count resolves it.
+            difference = Difference(*missed, digest, request_count=1, expected_count=NEVER_US)
+            differences = [difference, *self._differences.get(each, [])]
+            self._set_differences(each, 0, NEVER_US, differences, now_us)
 
-        Among many relays a request waits for minutes, and the range of new records moves on.
-        """
-        topic, first, last = item.topics[0], item.bounds[-1], item.bounds[0]
-        for start, end, digest, request_count in self._differences.get(topic, []):
-            is_unchanged = compute_digest(self.index.list_entries(topic, start, end)) == digest
-            if not (is_unchanged and start < last and end > first):
-                continue
-            overlaps = [each for each in found if each.start < end and each.end > start]
-            if start < first and not overlaps:
-                digest = compute_digest(self.index.list_entries(topic, start, first))
-                found.append(Difference(start, first, digest, request_count))
-            elif not request_count and sum(x.end - x.start for x in overlaps) > end - start:
-                found = [each for each in found if each not in overlaps]
-                found.append(Difference(start, end, digest, request_count))
-        return found
+    def _is_dense_reader(self) -> bool:
+        has_many_relays = self.absences.is_dense or self._offers.relay_count >= MAX_SPARSE_COUNT
+        return has_many_relays and not self.is_relay
+
+    def _list_unresolved_differences(self, topic: int) -> list[Difference]:
+        return list_unresolved_differences(self.index, topic, self._differences[topic])
 
     def _is_mail(self, topic: int) -> bool:
         """Return whether a radio repeats its requests for `topic`, and may take a window."""
@@ -424,6 +460,7 @@ class Repair:
                 self.has_progress = True
             return
         due_us = now_us + round_us + self._draw_delay_us(message.recipient) // SPREAD_ROUNDS
+        self.need_count += sender not in self._requests_due_us
         if (planned := self._requests_due_us.get(sender)) is not None:
             due_us = (
                 max(min(planned[0], due_us + round_us), now_us)
@@ -431,6 +468,18 @@ class Repair:
                 else planned[0]
             )
         self._requests_due_us[sender] = (due_us, 2 * round_us)
+
+    def _list_chain_requests(
+        self, sender: int, requests: list[MissingMessages]
+    ) -> list[MissingMessages]:
+        """Add the lower holes to `requests`. Each answer would reveal only the next of them."""
+        if len(requests) != 1 or requests[0].session_id is not None:
+            return requests
+        numbers, holes = set(requests[0].numbers), self._state.list_missing_messages(sender, True)
+        if len(holes) != 1 or holes[0].session_id is not None:
+            return requests
+        numbers.update(each for each in holes[0].numbers if each < requests[0].numbers[-1])
+        return [requests[0]._replace(numbers=tuple(sorted(numbers)[-RING_SIZE:]))]
 
     def _add_message_request(
         self, body: FrameBody, sender: int, reserved_bits: int, now_us: int
@@ -442,6 +491,8 @@ class Repair:
         if not (requests := own_requests or state.list_missing_messages(sender, needs_all)):
             del self._requests_due_us[sender]
             return
+        if own_requests and self._is_dense_reader():
+            requests = self._list_chain_requests(sender, own_requests)
         self._context.rng.shuffle(requests)
         item_count = len(body.items)
         for item in requests:
@@ -469,7 +520,7 @@ class Repair:
         """Replace what is known of the keys from `start` to `end`."""
         others = self._differences.get(topic, [])
         others = [each for each in others if each.end <= start or each.start >= end]
-        if differences := sorted(others + differences, reverse=True)[:MAX_DIFFERENCE_COUNT]:
+        if differences := sort_differences(others + differences)[:MAX_DIFFERENCE_COUNT]:
             self._differences[topic] = differences
             if topic not in self._topics_due_us:
                 self._topics_due_us[topic] = now_us + self._draw_delay_us(topic)
@@ -477,28 +528,16 @@ class Repair:
             del self._topics_due_us[topic]
 
     def _add_filters(self, body: FrameBody, topic: int, reserved_bits: int, now_us: int) -> None:
-        """A range that has changed is being repaired, at this node's request or at another's."""
-        index, differences = self.index, self._differences[topic]
-        differences[:] = [
-            each
-            for each in differences
-            if compute_digest(index.list_entries(topic, *each[:2])) == each.digest
-            and not self._is_premature(topic, now_us)
-        ]
+        differences = self._differences[topic]
+        is_premature = self._is_premature(topic, now_us)
+        differences[:] = [] if is_premature else self._list_unresolved_differences(topic)
         repeats, needs_window, is_mail = [], False, self._is_mail(topic)
         while differences:
-            # One filter of adjacent ranges is shorter than two.
-            for count in range(len(differences), 0, -1):
-                start, end = differences[count - 1].start, differences[0].end
-                item, entries = (
-                    Filter(topic, start, end, 0, 0),
-                    index.list_entries(topic, start, end),
-                )
-                if topic == LAST_ROWS_TOPIC:  # The relay may have timed these owners out already.
-                    entries = index.list_silent_rows(start, end, now_us - GONE_TIMEOUT_US * 2 // 3)
-                if self._add_filter(body, item, entries, reserved_bits):
-                    break
-            else:
+            count = self._add_joint_filter(body, topic, differences, reserved_bits, now_us)
+            if not count:
+                count, (start, end) = 1, differences[0][:2]
+                item = Filter(topic, start, end, 0, 0)
+                entries = self._list_filter_entries(topic, start, end, now_us)
                 if len(entries) < MIN_SPLIT_COUNT or (body.items and not self.is_relay):
                     break
                 if self.is_relay:
@@ -516,11 +555,34 @@ class Repair:
             self.unanswered_count += 1
         elif repeats and not differences:
             self._topics_due_us[topic] = now_us + self._grid.spread_us
-        differences[:] = sorted(differences + repeats, reverse=True)
+        differences[:] = sort_differences(differences + repeats)
         if not differences:
             del self._differences[topic], self._topics_due_us[topic]
         elif topic in ROW_TOPICS and not self.is_relay:
             self._topics_due_us[topic] = now_us + self._draw_delay_us(topic)
+
+    def _add_joint_filter(
+        self,
+        body: FrameBody,
+        topic: int,
+        differences: list[Difference],
+        reserved_bits: int,
+        now_us: int,
+    ) -> int:
+        """Add one filter of as many of the first `differences` as fit; return their number."""
+        for count in range(len(differences), 0, -1):
+            start, end = differences[count - 1].start, max(x.end for x in differences[:count])
+            entries = self._list_filter_entries(topic, start, end, now_us)
+            if self._add_filter(body, Filter(topic, start, end, 0, 0), entries, reserved_bits):
+                return count
+        return 0
+
+    def _list_filter_entries(
+        self, topic: int, start: int, end: int, now_us: int
+    ) -> list[IndexEntry]:
+        if topic == LAST_ROWS_TOPIC:  # The relay may have timed these owners out already.
+            return self.index.list_silent_rows(start, end, now_us - GONE_TIMEOUT_US * 2 // 3)
+        return self.index.list_entries(topic, start, end)
 
     def _add_filter(
         self, body: FrameBody, item: Filter, entries: list[IndexEntry], reserved_bits: int

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Sequence
 from itertools import chain, count, pairwise, repeat
 
 from cellmesh.protocol.access.slots import SlotGrid
-from cellmesh.protocol.context import SECOND_US, NodeContext
+from cellmesh.protocol.context import NEVER_US, SECOND_US, NodeContext
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.recipients import FIRST_CHANNEL_CODE, list_roster_channels
 from cellmesh.protocol.sync.index import (
@@ -52,6 +52,8 @@ class Summarizer:
         self._summarized_us: dict[Subject, int] = {}
         self._recent_topics_us: dict[int, tuple[int, int]] = {}  # When each settles, and is due.
         self._split_ranges: dict[tuple[int, int, int], None] = {}  # (topic, start, end), FIFO.
+        # Among many relays, or hundreds of readers would send filters to one that lacks records.
+        self.has_counts = False
 
     def note_change(self, topic: int, changed_us: int) -> None:
         self._changed_us[topic, 1] = changed_us
@@ -71,7 +73,7 @@ class Summarizer:
             topic = item.topics[0]
             self._split_ranges.pop((topic, item.bounds[-1], item.bounds[0]), None)
             if len(item.bounds) == 2 and item.bounds[-1]:
-                self._postpone_topics(item.topics, now_us)
+                self._postpone_topics(item.topics, item.bounds[0], now_us)
             else:
                 self._summarized_us[topic, len(item.topics)] = now_us
 
@@ -103,7 +105,7 @@ class Summarizer:
             end = find_settled_bound(due[0], body, self._grid)
             start = end - (RECENT_AGE_US // SECOND_US << SUBSECOND_KEY_BITS)
             if self._add_summary(body, due, [end, choose_bound(2 * start - end, start)]):
-                self._postpone_topics(due, now_us)
+                self._postpone_topics(due, end, now_us)
 
     def add_summaries(
         self, body: FrameBody, topics: list[int], max_count: int, min_score: float, now_us: int
@@ -134,11 +136,12 @@ class Summarizer:
             if self._add_summary(body, range(topic, topic + topic_count), bounds):
                 self._summarized_us[subject] = now_us
 
-    def _postpone_topics(self, topics: Iterable[int], now_us: int) -> None:
+    def _postpone_topics(self, topics: Iterable[int], end: int, now_us: int) -> None:
+        """Take a summary of the records below `end`. A topic with a newer one stays due."""
         for topic in self._recent_topics_us.keys() & topics:
             settled_us = self._recent_topics_us[topic][0]
             interval_us = max(self._grid.spread_us, now_us - settled_us)
-            if now_us >= settled_us:
+            if now_us >= settled_us and not self._index.list_entries(topic, end, NEVER_US):
                 self._recent_topics_us[topic] = (settled_us, now_us + interval_us)
 
     def _get_block(self, topic: int) -> Subject:
@@ -170,11 +173,14 @@ class Summarizer:
         )
 
     def _add_summary(self, body: FrameBody, topics: Sequence[int], bounds: list[int]) -> bool:
-        hashes = tuple(
-            compute_range_hash(
-                compute_digest(self._index.list_entries(topic, start, end)), body.origin.salt
-            )
+        ranges = [
+            self._index.list_entries(topic, start, end)
             for topic in topics
             for end, start in pairwise(bounds)
-        )
-        return body.add_item(Summary(tuple(topics), tuple(bounds), hashes))
+        ]
+        hashes = tuple(compute_range_hash(compute_digest(x), body.origin.salt) for x in ranges)
+        counts: tuple[int, ...] = ()
+        if self.has_counts and topics[0] not in ROW_TOPICS:
+            counts = tuple(map(len, ranges))
+            hashes = tuple(count and value for count, value in zip(counts, hashes, strict=True))
+        return body.add_item(Summary(tuple(topics), tuple(bounds), hashes, counts))

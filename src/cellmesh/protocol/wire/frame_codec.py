@@ -25,6 +25,7 @@ from cellmesh.protocol.wire.frames import (
     Claim,
     Confirmations,
     Congestion,
+    CountedSummary,
     Filter,
     Fragment,
     FrameOrigin,
@@ -75,6 +76,7 @@ PURPOSES: dict[type, Purpose] = {
     PeerMarker: Purpose.REPAIR,
     CallMarker: Purpose.MESSAGES,
     JointConfirmations: Purpose.MESSAGES,
+    CountedSummary: Purpose.SUMMARIES,
 }
 ITEM_TYPES = tuple(PURPOSES)
 AGE_UNIT_US = 4 * SECOND_US  # Times are rounded down to multiples, so hops add no further error.
@@ -208,14 +210,16 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
         elif item_type is Reservation:
             address = reader.read_bits(ADDRESS_BITS) if origin.is_turn else origin.sender
             items.append(Reservation(address))
-        elif item_type in (Congestion, PeerMarker, CallMarker):
+        elif item_type is PeerMarker:
+            items.append(PeerMarker(reader.read_bits(ADDRESS_BITS) if reader.read_flag() else None))
+        elif item_type in (Congestion, CallMarker):
             items.append(item_type())
         elif item_type is Confirmations:
             items.append(read_confirmations(reader, origin))
         elif item_type is JointConfirmations:
             items.append(read_joint_confirmations(reader, origin.sender))
-        elif item_type is Summary:
-            items.append(read_summary(reader, origin))
+        elif item_type in (Summary, CountedSummary):
+            items.append(read_summary(reader, origin, item_type is CountedSummary))
         elif item_type is Filter:
             items.append(read_filter(reader, origin))
         elif item_type is MissingMessages:
@@ -262,7 +266,9 @@ class FrameBody:
 
     def _encode_item(self, item: Item, max_size_bits: int) -> tuple[BitWriter, type, int]:
         writer, origin, telemetry_bits = BitWriter(), self.origin, 0
-        item_type = type(item.content if isinstance(item, Update) else item)
+        item_type: type = type(item.content if isinstance(item, Update) else item)
+        if isinstance(item, Summary) and item.counts:
+            item_type = CountedSummary
         previous = self.items[-1] if self.items else None
         for record in item.attachments if isinstance(item, Update) else ():
             attachment = Update(record, DISTANT_PAST_US)
@@ -280,6 +286,9 @@ class FrameBody:
                 writer.write_unsigned(item.predecessor_count)
             case Reservation() if origin.is_turn:
                 writer.write_bits(item.address, ADDRESS_BITS)
+            case PeerMarker():
+                if writer.write_flag(item.responder is not None):
+                    writer.write_bits(item.responder or 0, ADDRESS_BITS)
             case Confirmations():
                 write_confirmations(writer, item, origin)
             case JointConfirmations():

@@ -78,6 +78,8 @@ class Congestion:
 class PeerMarker:
     """The first item of a frame at low power, whose requests are only for the radios nearby."""
 
+    responder: int | None = None  # The only radio that is to answer, if there is one.
+
 
 @dataclass(frozen=True)
 class CallMarker:
@@ -93,6 +95,11 @@ class Summary(NamedTuple):
     topics: tuple[int, ...]  # Ascending.
     bounds: tuple[int, ...]  # Descending. A range includes its lower bound.
     hashes: tuple[int, ...]
+    counts: tuple[int, ...] = ()  # If any, of the records of each hash. That of none is 0.
+
+
+class CountedSummary:
+    """The type code of a summary with counts."""
 
 
 class Filter(NamedTuple):

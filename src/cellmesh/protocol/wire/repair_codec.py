@@ -1,7 +1,7 @@
 """Bit coding of summaries, filters and message requests."""
 
 from collections.abc import Sequence
-from itertools import pairwise
+from itertools import compress, pairwise, repeat
 
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.core.gaps import MissingMessages
@@ -24,6 +24,7 @@ MAX_LEVEL = 48
 MAX_FILTER_SIZE_BITS = 1024
 MAX_RANGE_COUNT = 64
 FILTER_SIZE_UNIT_BITS = 4
+COUNT_ORDER = 1
 
 
 def get_key_limit(topic: int, origin: FrameOrigin) -> int:
@@ -83,11 +84,14 @@ def write_summary(writer: BitWriter, item: Summary, origin: FrameOrigin) -> None
     if len(item.topics) > 1 and not writer.write_flag(is_block):
         for topic in item.topics[1:]:
             write_recipient(writer, topic)
-    for value in item.hashes:
+    for count in item.counts:
+        if writer.write_flag(count > 0):
+            writer.write_unsigned(count - 1, COUNT_ORDER)
+    for value in compress(item.hashes, item.counts or repeat(1)):
         writer.write_bits(value, SUMMARY_HASH_BITS)
 
 
-def read_summary(reader: BitReader, origin: FrameOrigin) -> Summary:
+def read_summary(reader: BitReader, origin: FrameOrigin, has_counts: bool) -> Summary:
     count = reader.read_unsigned(0, MAX_RANGE_COUNT - 1) + 1
     hash_count = count if count > 1 else reader.read_unsigned(0, MAX_RANGE_COUNT - 1) + 1
     topic, bounds = _read_range(reader, count + 1, origin)
@@ -96,8 +100,12 @@ def read_summary(reader: BitReader, origin: FrameOrigin) -> Summary:
     topics = tuple(range(topic, topic + hash_count // count))
     if len(topics) > 1 and not reader.read_flag():
         topics = (topic, *(read_recipient(reader) for _ in topics[1:]))
-    hashes = tuple(reader.read_bits(SUMMARY_HASH_BITS) for _ in range(hash_count))
-    return Summary(topics, bounds, hashes)
+    counts = tuple(
+        reader.read_unsigned(COUNT_ORDER) + 1 if reader.read_flag() else 0
+        for _ in range(hash_count if has_counts else 0)
+    )
+    hashes = (each and reader.read_bits(SUMMARY_HASH_BITS) for each in counts or [1] * hash_count)
+    return Summary(topics, bounds, tuple(hashes), counts)
 
 
 def write_filter(writer: BitWriter, item: Filter, origin: FrameOrigin) -> None:

@@ -1,0 +1,55 @@
+"""When a node has heard no repeater, and whether it is among many of them.
+
+A radio that returns would wait minutes for a summary of each of its topics. But it knows which keys
+it has missed. It requests them only after a summary has shown that it lacks a record of that time,
+because all radios return together when the repeaters do.
+"""
+
+from cellmesh.protocol.access.slots import SlotGrid
+from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
+from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.core.clock import MeshClock
+from cellmesh.protocol.sync.differences import Difference, KeyRange
+from cellmesh.protocol.sync.index import choose_bound
+from cellmesh.protocol.wire.frames import SUBSECOND_KEY_BITS
+
+MIN_ABSENCE_LAPS = 3  # Without a summary. A radio has then missed all sends of some messages.
+
+
+class Absences:
+    def __init__(self, grid: SlotGrid, clock: MeshClock) -> None:
+        self._grid = grid
+        self._clock = clock
+        self._min_duration_us = MIN_ABSENCE_LAPS * grid.turn_interval_us
+        self._summary_us = (
+            clock.stored_us
+        )  # The mesh time of the last summary or sync.
+        self._missed_range: KeyRange | None = None
+        self.ended_us = 0  # When the last absence did.
+        self.is_dense = False  # This node hears many repeaters, or did before an absence.
+
+    def note_summary(self, mesh_us: int, now_us: int) -> None:
+        """Take a repeater's."""
+        since_us, self._summary_us = self._summary_us, mesh_us
+        if mesh_us > since_us + self._min_duration_us:
+            first, last, spread = (
+                each // SECOND_US << SUBSECOND_KEY_BITS
+                for each in (since_us, mesh_us, self._grid.spread_us + SECOND_US)
+            )
+            # Records that were on their way when the absence began are missing too.
+            start = choose_bound(first - 4 * spread, first - 2 * spread)
+            self._missed_range, self.ended_us = (start, choose_bound(last - spread, last)), now_us
+
+    def note_repeater_count(self, count: int, now_us: int) -> None:
+        """Take the number that this node hears. After an absence, it takes some laps to grow."""
+        is_absent = now_us + self._clock.offset_us > self._summary_us + self._min_duration_us
+        is_count_low = is_absent or now_us < self.ended_us + self._min_duration_us
+        self.is_dense = count > MAX_SPARSE_COUNT or (self.is_dense and is_count_low)
+
+    def take_missed_range(self, found: list[Difference], now_us: int) -> KeyRange | None:
+        """Return the keys of the last absence, once, if one of `found` has some of them."""
+        missed = self._missed_range
+        if missed is None or not any(each.overlaps_range(*missed) for each in found):
+            return None
+        self._missed_range = None
+        return missed if now_us < self.ended_us + self._grid.catch_up_us else None

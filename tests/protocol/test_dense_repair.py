@@ -1,0 +1,177 @@
+"""What a radio among many repeaters requests, after which summaries."""
+
+import pytest
+
+from cellmesh.protocol.access.slots import SlotKind
+from cellmesh.protocol.context import NEVER_US, SECOND_US
+from cellmesh.protocol.core.gaps import MissingMessages
+from cellmesh.protocol.core.recipients import get_channel_code
+from cellmesh.protocol.sync.offers import Offers
+from cellmesh.protocol.sync.repair import Reception, Repair
+from cellmesh.protocol.wire.frames import CELLS_TOPIC, Filter, Summary
+
+REPEATER_COUNT = 12
+
+
+class DenseNode:
+    def __init__(self, stack, is_relay=False):
+        self.stack = stack
+        self.offers = Offers(stack.context, stack.grid)
+        self.offers.relay_count = REPEATER_COUNT
+        self.repair = Repair(stack.context, stack.grid, stack.state, self.offers, lambda *_: None)
+        self.repair.set_role(is_relay, stack.now_us)
+        self.repair.note_repeater_count(REPEATER_COUNT, stack.now_us)
+        self.repair.absences.note_summary(stack.mesh_us, stack.now_us)
+
+    def merge_records(self, *records):
+        self.stack.merge_records(*records)
+        for old, new in self.stack.state.take_changes():
+            self.repair.note_change(old, new, self.stack.now_us)
+
+    def receive_summary(self, relay, topic, is_recent=False):
+        """Take the next summary of all of `topic`, or of its records of the last minutes."""
+        self.stack.timeline.advance(5)
+        summarizer, now_us = relay.repair.summarizer, relay.stack.now_us
+        body = relay.stack.create_body(now_us=now_us)
+        if is_recent:
+            summarizer.note_recent_record(topic, now_us)
+            summarizer.add_recent_summary(body, [topic], now_us)
+        else:
+            summarizer.add_summaries(body, [topic], 1, 0, now_us)
+        (item,) = body.items
+        assert isinstance(item, Summary)
+        self.repair.receive_summary(item, Reception(body.origin, 1, 0), self.stack.now_us)
+
+    def advance_in_contact(self, duration_s):
+        for _ in range(duration_s // 10):
+            self.stack.timeline.advance(10)
+            self.repair.absences.note_summary(self.stack.mesh_us, self.stack.now_us)
+
+    def take_requests(self):
+        """Return what this node sends once all its requests are due."""
+        self.advance_in_contact(30)
+        body = self.stack.create_body(SlotKind.WINDOW, self.stack.now_us)
+        self.repair.add_requests(body, 0, self.stack.now_us)
+        return body.items
+
+
+@pytest.fixture
+def relay(ridge):
+    return DenseNode(ridge, is_relay=True)
+
+
+@pytest.fixture
+def reader(ben):
+    return DenseNode(ben)
+
+
+@pytest.fixture
+def topic(network):
+    return get_channel_code(network, "#all")
+
+
+def is_requested(message, requests, relay):
+    keys = [
+        entry.records[0].key
+        for each in requests
+        if isinstance(each, Filter)
+        for entry in relay.repair.index.list_entries(each.topic, each.start, each.end)
+    ]
+    return message.key in keys
+
+
+def test_no_summary_hides_a_missing_message(ana, relay, reader, topic):
+    relay.merge_records(message := ana.send_message("#all", "missed"))
+    reader.advance_in_contact(60)
+    for _ in range(150):  # A hash alone matches once in 32 times.
+        reader.repair = DenseNode(reader.stack).repair
+        reader.receive_summary(relay, topic)
+        assert is_requested(message, reader.take_requests(), relay)
+
+
+def test_reader_seldom_sends_a_filter_to_a_relay_that_has_less(ana, cho, relay, reader, topic):
+    messages = [each.send_message("#all", "text") for each in (ana, cho)]
+    reader.merge_records(*messages)
+    relay.merge_records(messages[0])
+    reader.advance_in_contact(60)
+    request_count = 0
+    for _ in range(300):
+        reader.receive_summary(relay, topic)
+        request_count += bool(reader.take_requests())
+    assert 0 < request_count < 75
+
+
+def test_partly_answered_request_is_repeated_until_the_count_is_reached(
+    ana, cho, relay, reader, topic
+):
+    first, second = (each.send_message("#all", "text") for each in (ana, cho))
+    relay.merge_records(first, second)
+    reader.advance_in_contact(60)
+    reader.receive_summary(relay, topic)
+    assert reader.take_requests()
+    reader.merge_records(first)
+    assert is_requested(second, reader.take_requests(), relay)
+    reader.merge_records(second)
+    assert reader.repair.get_due_us() == NEVER_US
+
+
+def test_difference_in_new_records_keeps_an_older_one(ana, cho, relay, reader, topic):
+    relay.merge_records(old := ana.send_message("#all", "old"))
+    reader.advance_in_contact(600)
+    relay.merge_records(cho.send_message("#all", "new"))
+    reader.advance_in_contact(60)
+    reader.receive_summary(relay, topic)
+    reader.receive_summary(relay, topic, is_recent=True)
+    assert is_requested(old, reader.take_requests(), relay)
+
+
+def test_returned_reader_requests_all_its_topics_after_one_summary(
+    ana, cho, relay, reader, topic, timeline
+):
+    timeline.advance(100)
+    messages = [ana.send_message(recipient, "text") for recipient in ("#crew", "ben")]
+    relay.merge_records(*messages, status := cho.write_status("on the ridge"))
+    timeline.advance(500)
+    relay.merge_records(cho.send_message("#all", "text"))
+    timeline.advance(60)
+    reader.receive_summary(relay, topic, is_recent=True)
+    requests = reader.take_requests()
+    assert all(is_requested(each, requests, relay) for each in (*messages, status))
+
+
+def test_reader_requests_nothing_after_an_absence_in_which_nothing_was_sent(
+    relay, reader, timeline
+):
+    timeline.advance(600)
+    reader.receive_summary(relay, CELLS_TOPIC)
+    assert reader.take_requests() == []
+
+
+def test_reader_requests_every_hole_of_a_chain_at_once(ana, reader):
+    *direct, last = (ana.send_message(each, "text") for each in ("cho", "cho", "cho", "#all"))
+    reader.merge_records(direct[1], last)
+    assert reader.take_requests() == [MissingMessages(ana.address, (1, 3), None)]
+
+
+@pytest.mark.parametrize("is_held_by_relay", [False, True])
+def test_overheard_message_is_offered_only_if_the_summaries_lack_it(
+    ana, cho, relay, reader, topic, is_held_by_relay
+):
+    overheard, other = (each.send_message("#all", "text") for each in (ana, cho))
+    reader.merge_records(overheard, other)
+    reader.repair.overheard.add_record(overheard)
+    relay.merge_records(other, *[overheard] * is_held_by_relay)
+    reader.advance_in_contact(60)
+    for _ in range(4):
+        reader.receive_summary(relay, topic)
+    assert reader.offers.list_records() == [overheard] * (not is_held_by_relay)
+
+
+def test_summary_that_ends_before_a_new_message_does_not_postpone_the_next(ana, relay, topic):
+    summarizer, stack = relay.repair.summarizer, relay.stack
+    relay.merge_records(ana.send_message("#all", "text"))
+    summarizer.note_recent_record(topic, stack.now_us)
+    for _ in range(2):
+        body = stack.create_body(now_us=stack.now_us)
+        summarizer.add_recent_summary(body, [topic], stack.now_us + SECOND_US)
+        assert [item.counts for item in body.items] == [(0,)]
