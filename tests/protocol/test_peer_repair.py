@@ -1,5 +1,7 @@
 """Among many repeaters, a radio gets what it has missed from the radios beside it."""
 
+import statistics
+
 import pytest
 
 from cellmesh.protocol.core.records import STATUS, Cell, Message
@@ -7,7 +9,7 @@ from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.sync.framing import Framer
 from cellmesh.protocol.values import CellKind
 from cellmesh.protocol.wire.frames import LivenessSet, PeerMarker, Rows, Update
-from cellmesh.scenario.model import Node, NodeKind, Scenario, Settings
+from cellmesh.scenario.model import Action, Event, Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from tests.support.frame_loss import drop_frames
@@ -35,7 +37,7 @@ def mesh(tmp_path):
 
 
 def is_peer_frame(frame):
-    return PeerMarker() in frame.items
+    return PeerMarker in map(type, frame.items)
 
 
 def has_text(frame):
@@ -121,3 +123,42 @@ def test_returned_reader_that_no_peer_hears_stops_after_ten_requests(mesh, monke
     drop_frames(monkeypatch, lambda frame, _: is_peer_frame(frame) and not frames.append(frame))
     mesh.advance(REPAIR_TIMEOUT_S)
     assert 1 <= len({x.slot for x in frames if LivenessSet in map(type, x.items)}) <= 10
+
+
+def test_peers_of_a_large_crew_seldom_answer_together(tmp_path, monkeypatch):
+    nodes = [
+        Node(f"ridge-{index}", NodeKind.REPEATER, 45.02, -120 + index / 200, 15, 27, ())
+        for index in range(8)
+    ]
+    nodes += (
+        Node(f"crew-{index}", NodeKind.HANDHELD, 45 + index / 5000, -119.98, 1.5, 22, ("#all",))
+        for index in range(10)
+    )
+    # Members that never start lengthen the cycle, so that most report slots are idle.
+    nodes += (
+        Node(f"spare-{index}", NodeKind.HANDHELD, 46, -119, 1.5, 22, ()) for index in range(100)
+    )
+    events = (Event(0, Action.CRASH, tuple(range(18, 118))),)
+    scenario = Scenario(
+        "crew", Settings(warmup_s=300, duration_s=4000), tuple(nodes), events=events
+    )
+    mesh = Simulation(RunSetup(scenario), tmp_path)
+    mesh.advance(400)
+    reader, answers = mesh.get_index("crew-0"), set()
+    drop_frames(monkeypatch, lambda frame, _: has_text(frame) and not is_peer_frame(frame), reader)
+    create_transmission = Framer.create_transmission
+
+    def record_answer(framer, frame, slot, *arguments):
+        if is_peer_frame(frame.body) and has_text(frame.body):
+            answers.add((frame.body.origin.sender, slot))
+        return create_transmission(framer, frame, slot, *arguments)
+
+    monkeypatch.setattr(Framer, "create_transmission", record_answer)
+    answer_counts = []
+    for number in range(1, 16):
+        answers.clear()
+        mesh.send_message("crew-9", "#all", "text")
+        mesh.wait_until(lambda n=number: len(read_texts(mesh, reader)) == n, REPAIR_TIMEOUT_S)
+        mesh.advance(30)
+        answer_counts.append(len(answers))
+    assert statistics.mean(answer_counts) < 2

@@ -21,9 +21,7 @@ class Absences:
         self._grid = grid
         self._clock = clock
         self._min_duration_us = MIN_ABSENCE_LAPS * grid.turn_interval_us
-        self._summary_us = (
-            clock.stored_us
-        )  # The mesh time of the last summary or sync.
+        self._summary_us = clock.stored_us  # The mesh time of the last summary or sync.
         self._missed_range: KeyRange | None = None
         self.ended_us = 0  # When the last absence did.
         self.is_dense = False  # This node hears many repeaters, or did before an absence.

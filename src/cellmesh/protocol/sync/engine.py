@@ -366,13 +366,14 @@ class Gossip:
             slot_count = CALL_REPORT_COUNT if grid.get_kind(slot) is SlotKind.REPORT else 1
             frame = self._build_call(slot, slot_count, now_us)
         elif activity is Activity.PEER_FRAME:
-            frame = self._framer.create_frame(slot, False, slot_count := grid.report_count + 1)
+            window = grid.find_slot(SlotKind.WINDOW, slot)
+            frame = self._framer.create_frame(slot, False, slot_count := window - slot + 1)
             is_free = min(self._slots.values(), default=0) >= slot + slot_count
-            is_free &= not self._is_window_reserved(slot + grid.report_count, now_us)
+            is_free &= not self._is_window_reserved(window, now_us)
             if not (
                 is_free
                 and self._budget.has_reserve(now_us)
-                and self._peers.fill_frame(frame.body, now_us)
+                and self._peers.fill_frame(frame.body, slot, now_us)
             ):
                 return
         elif activity is Activity.WINDOW:
