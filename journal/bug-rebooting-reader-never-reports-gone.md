@@ -12,5 +12,7 @@ more than the time since the disk's last sync, by the mesh clock, and at most th
 **Wrong guess.** That only owners with a held cell need a stored silence. The script's radio died before its first fix.
 
 **Still open.** The time for which a reader was off does not count, so it answers `catching_up` for up to 15 minutes after its boot.
+We tried to count it: after 15 minutes off by the mesh clock, an owner without evidence was gone one catch-up time after the boot. That passes the expected failure. But a reader that was rolled back by 1,000 s looks the same,
+and one that then booted out of range reported two running nodes gone, one of them 137 s after it had heard it. `catching_up` is the right answer until a neighbour can say that it has itself waited 15 minutes, which no frame says.
 
 **Test.** `test_boots_shorter_than_the_catch_up_time_count_toward_the_timeout`.

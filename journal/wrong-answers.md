@@ -145,7 +145,7 @@ and `false_gone` in 8200764.
 
 ## Five seeds of the season search, traced
 
-All five were the product's.
+All were the product's.
 
 | Seed | Finding | Cause |
 |---|---|---|
@@ -153,6 +153,7 @@ All five were the product's.
 | 1189 | `later_write_displaced` | [A clear took the cell of a later call](bug-earlier-write-wins-after-lost-disk.md#a-clear-took-the-cell-of-a-later-call). Fixed; its messages are still slow |
 | 3022 | `later_write_displaced` | [A write on a lagging clock, without a wall clock](bug-earlier-write-wins-after-lost-disk.md#still-open). Open |
 | 3087 | `avoidable_gap_notice` | The only holder heard the requests for 19 minutes, while calls, a call log in fragments and a ring of 128 filled its turns. The other three radios lacked the message, which let their timeouts run |
+| 52111, a later one | `avoidable_gap_notice` | The only holder answered twice in the requester's own turn, stopped relaying, and then offered nothing for 230 s |
 | 9105127 (`--roster`) | None any more | Other collisions have removed its [two lost disks](bug-earlier-write-wins-after-lost-disk.md#guesses-at-readers). It still has stalls |
 
 Seed 40156 (`message_reordered`) was the checker's. It judged whether an overtaking message preceded the reset notice by the order of the sends, so it counted a second lost disk's messages, which the reader
