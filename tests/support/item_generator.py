@@ -111,6 +111,10 @@ class ItemGenerator:
         checks = self._draw_tuple(lambda: self._rng.getrandbits(frames.SENDER_CHECK_BITS), 0, 24)
         return frames.TurnUsage(claims, checks, bool(self._rng.getrandbits(1)))
 
+    def _draw_link_checks(self):
+        checks = self._draw_tuple(lambda: self._rng.getrandbits(frames.SENDER_CHECK_BITS), 0, 60)
+        return frames.LinkChecks(checks)
+
     def _draw_congestion(self):
         return frames.Congestion()
 
@@ -132,6 +136,8 @@ class ItemGenerator:
         match kind:
             case records.POSITION | records.SITE:
                 return tuple(self._draw_integer(MAX_COORDINATE) * rng.choice((1, -1)) for _ in "xy")
+            case records.LINKS:
+                return bytes(self._draw_tuple(lambda: rng.randint(0, records.LOST_LEVEL), 0, 60))
             case records.TELEMETRY:
                 temperature_c = rng.randint(MIN_TEMPERATURE_C, MAX_TEMPERATURE_C)
                 return pack_telemetry(self._draw_integer(100), temperature_c)

@@ -9,6 +9,9 @@ from cellmesh.protocol.wire.frames import Route, TurnUsage
 
 MARGIN_SMOOTHING = 0.25  # Averages 7 frames, which reduces fading of 3 dB to about 1 dB.
 PATH_LOSS_DB_PER_DECADE = 40  # Over ground. It only has to order the relays by distance.
+CAPTURE_DB = 6
+MAX_RECEPTION_SHARE = 0.95
+SHARE_DECIMALS = 3  # Processors differ in the last bits of a logarithm.
 NEARNESS_SCALE = 1.7  # The range of a relay, as a multiple of the median distance of those heard.
 MIN_NEARNESS = 0.1  # Two relays at the limit of their range still share some readers.
 SINGLE_PATH_EXPOSURE = 0.25  # The share of turns that the relay after the next also receives.

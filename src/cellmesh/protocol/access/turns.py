@@ -4,16 +4,16 @@ A colour costs a relay what its frames would destroy: the turns of the relays th
 their reception of their peers. journal/deep-meshes.md has the measurements.
 """
 
-import hashlib
 from collections import deque
 
+from cellmesh.protocol.access.links import LinkTable
 from cellmesh.protocol.access.neighbours import GOOD_MARGIN_DB, Neighbours
 from cellmesh.protocol.access.sites import assign_colours
 from cellmesh.protocol.access.slots import MIN_COLOUR_COUNT, SlotGrid, SlotKind
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.core.records import SITE, Cell
 from cellmesh.protocol.core.store import RecordStore
-from cellmesh.protocol.wire.frames import SENDER_CHECK_BITS, Claim, TurnUsage
+from cellmesh.protocol.wire.frames import Claim, TurnUsage, compute_sender_check
 
 # A relay cannot hear those that share its turn, so it sometimes probes: it sends in another turn.
 # The probability starts at a half, and is a third after `PROBE_LAPS`.
@@ -33,12 +33,6 @@ MIN_RADIO_PERIOD = 6  # A turn in 6 is a radio's whole duty cycle of 10%.
 MAX_REUSE_COST = 0.5  # Less than the cost of one neighbour that is received in most laps.
 MIN_REPEATER_PERIOD = 2  # A turn in 2 is a repeater's whole duty cycle of 33%.
 MIN_SITE_PERIOD = 4  # The interferer is then 3 hops from a receiver: 19 dB below the sender.
-
-
-def compute_sender_check(sender: int, turn: int) -> int:
-    """Return a hash that is never 0. Two senders have equal ones in a third of the turns."""
-    data = hashlib.blake2s(f"{sender}/{turn}".encode(), digest_size=2).digest()
-    return 1 + int.from_bytes(data) % ((1 << SENDER_CHECK_BITS) - 1)
 
 
 class TurnScheduler:
@@ -64,6 +58,7 @@ class TurnScheduler:
         self._mentions: dict[tuple[int, int], tuple[int, int]] = {}
         self._mention_count = 0
         self._losses = [0.0] * grid.colour_count  # Of this relay's turns, at its peers.
+        self.links = LinkTable(context.address, grid, neighbours, store)
         self.peers: set[int] = set()
         self.needs_beacon = True
         self.is_site_pending = False  # No other relay has been heard with this repeater's site.
@@ -182,7 +177,12 @@ class TurnScheduler:
             is_dense or len(sites) == len(repeaters) > MAX_SPARSE_COUNT
         )
         self._is_colour_fixed = has_site_colour and is_dense
-        if has_site_colour:
+        lap_slot = self._grid.get_slot(SlotKind.TURN, self._planned_lap * len(costs))
+        planned_colours = self.links.list_colours(self._grid.get_start_us(lap_slot), rng, now_us)
+        if planned_colours:
+            self._colour, self._is_claim_confirmed = min(planned_colours), True
+            probe_probability = self.links.get_lost_share() / 4
+        elif has_site_colour:
             colour = self._get_site_colour(sites)
             # Sites follow one axis, so a winding chain can give one colour to a repeater's two
             # neighbours. Both then hear of the other's claim, and one moves.
@@ -196,7 +196,9 @@ class TurnScheduler:
         else:
             self._move_claim(costs, open_colours, slot, now_us)
             probe_probability = PROBE_LAPS / (self._lap_count + 2 * PROBE_LAPS)
-        if self.is_settling():
+        if planned_colours:
+            colours = planned_colours
+        elif self.is_settling():
             colours = {self._colour}
         elif has_site_colour and not is_dense and len(repeaters) > len(costs):
             colours = self._list_reusable_colours(

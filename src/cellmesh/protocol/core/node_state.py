@@ -42,6 +42,7 @@ from cellmesh.protocol.core.records import (
     EMERGENCY,
     END,
     FORK,
+    LINKS,
     LOSS,
     MEMBER,
     POSITION,
@@ -169,6 +170,11 @@ class NodeState:
             cell = self._owner.write_cell(kind, value, now_us)
             self._update_unacknowledged()
         return create_copy(self._context.network, cell)
+
+    def write_links(self, levels: bytes, now_us: int) -> None:
+        """Equal `levels` get a new version too, whose stamp shows that this repeater runs."""
+        self._owner.write_cell(LINKS, levels, now_us)
+        self._update_unacknowledged()
 
     def write_emergency(
         self, text: str | None, now_us: int, call_id: str | None = None

@@ -42,7 +42,10 @@ ROSTER = 10  # (names, channels, (name, kind, public key) unless it is on the pr
 REVOCATION = 11  # (revoked addresses, seconds until the next network key, its encrypted secret)
 SIGNED_KINDS = (ROSTER, REVOCATION)
 CALL_LOG = 12  # Any node writes it: the calls that have left the emergency cell. See `call_log.py`.
-KIND_COUNT = 13
+# A repeater's bytes, one for each repeater of the roster: the level of that link. See `links.py`.
+LINKS = 13
+RELAY_KINDS = (SITE, LINKS)  # Only relays want these.
+KIND_COUNT = 14
 # Any node writes them: for each place cell, a replaced version. See `displaced_places.py`.
 DISPLACED_KINDS = range(PLACE_KINDS.stop, PLACE_KINDS.stop + len(PLACE_KINDS))
 
@@ -51,6 +54,8 @@ CHAIN_ID_BITS = 12
 TEXT_HASH_BITS = 20
 MAX_LINK_COUNT = 7  # A new message has at most 2. A converted one may name more sessions.
 SITE_UNIT_M = 500  # Repeaters stand kilometres apart.
+LINK_LEVEL_BITS = 3
+LOST_LEVEL = (1 << LINK_LEVEL_BITS) - 1
 SECOND_MS = 1_000
 # The epoch of a converted cell, whose stamp is negative. It is above every epoch of a session.
 CONVERTED_EPOCH = 1 << 20
@@ -163,6 +168,10 @@ def is_urgent(record: Record) -> bool:
 
 def is_row_cell(record: Record) -> bool:
     return isinstance(record, Cell) and record.kind in ROW_KINDS
+
+
+def is_links(record: Record) -> bool:
+    return isinstance(record, Cell) and record.kind == LINKS
 
 
 def is_end(record: Record) -> bool:

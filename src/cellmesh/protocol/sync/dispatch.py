@@ -29,6 +29,7 @@ from cellmesh.protocol.wire.frames import (
     Filter,
     Item,
     JointConfirmations,
+    LinkChecks,
     LivenessSet,
     PeerMarker,
     Reservation,
@@ -96,6 +97,9 @@ class FrameDispatcher:
                 self._receive_reservation(item.address, frame, now_us)
             elif isinstance(item, Filter | MissingMessages):
                 self._receive_request(item, frame, reception, now_us)
+            elif isinstance(item, LinkChecks):
+                for cell in self._turns.links.list_differing_cells(item, frame.origin.salt, now_us):
+                    self._records.offer_record(cell, 1, now_us)
             elif not isinstance(item, Congestion | PeerMarker | CallMarker):
                 self._receive_beacon_item(item, frame, margin_db, now_us)
         if frame.origin.is_turn and self.relay is not None:

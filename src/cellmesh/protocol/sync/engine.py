@@ -589,7 +589,11 @@ class Gossip:
         self._turns.peers = peers = self._backbone.list_peers(now_us)
         relays = self._neighbours.list_relays(now_us)
         relay.set_peers(peers, len(relays), len(relays.keys() - self.grid.repeaters))
-        relay.coverage.update_shares(relays if relay.queue.has_parallel_paths() else {})
+        state, links = self._state, self._turns.links
+        if not state.is_ended and (levels := links.claim_levels(state.presence.heard_us, now_us)):
+            state.write_links(levels, now_us)
+            self._records.spread_changes(now_us)
+        relay.coverage.update_shares(relays if relay.queue.has_parallel_paths() else {}, links)
         self._turns.is_site_pending = (self._context.address, SITE) in self._state.unacknowledged
         if relays:  # Only a relay can echo.
             relay.repeat_own_records(now_us)
@@ -635,6 +639,8 @@ class Gossip:
             backbone.note_advertisement(True, now_us)
         if relay.queue.has_parallel_paths() and self.uplink.admission.is_congested():
             body.add_item(Congestion())
+        if checks := turns.links.draw_checks(body.origin.salt, self._context.rng, now_us):
+            body.add_item(checks)
         may_repeat = self._budget.has_surplus(now_us) and backbone.get_parent() is not None
         relay.add_bulletins(body, now_us)
         self.uplink.confirmations.fill_turn(body, now_us)

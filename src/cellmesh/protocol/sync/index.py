@@ -23,8 +23,8 @@ from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import (
     POSITION,
+    RELAY_KINDS,
     SECOND_MS,
-    SITE,
     TELEMETRY,
     Cell,
     Key,
@@ -56,7 +56,7 @@ class IndexEntry(NamedTuple):
 def list_topics(record: Record) -> tuple[int, ...]:
     """Return the topics of `record`, that of its readers first."""
     if isinstance(record, Cell):
-        return (ALL_TOPIC,) if record.kind == SITE else (CELLS_TOPIC, ALL_TOPIC)
+        return (ALL_TOPIC,) if record.kind in RELAY_KINDS else (CELLS_TOPIC, ALL_TOPIC)
     if isinstance(record, Message):
         return () if record.body is None else (record.recipient, record.owner, ALL_TOPIC)
     return record.owner, ALL_TOPIC

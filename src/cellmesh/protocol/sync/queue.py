@@ -24,6 +24,7 @@ from cellmesh.protocol.core.records import (
     Message,
     Receipt,
     Record,
+    is_links,
     is_urgent,
 )
 from cellmesh.protocol.sync.bulletins import is_bulletin
@@ -143,6 +144,8 @@ class GossipQueue:
         item = self._items.setdefault(record.key, QueuedItem(record, now_us))
         item.demand = max(item.demand, demand)
         item.is_urgent |= is_urgent(record)
+        if is_links(record):  # A repeater without it jams others.
+            item.fresh_until_us = now_us + FRESH_ROUNDS * self._round_us
         if record.order > item.record.order:
             item.record = record
 
@@ -257,6 +260,7 @@ class GossipQueue:
             is_at_front = item.is_pushed and item.is_at_front
             is_at_front &= item.limit > 1 and (
                 isinstance(item.record, Message)
+                or (is_links(item.record) and item.spread is not None)
                 or (is_bulletin(item.record) and self.has_parallel_paths())
             )
             if not item.is_sent and (is_sole_copy or is_at_front or self._is_needed_on_path(item)):

@@ -45,7 +45,7 @@ class RecordSpread:
             is_upstream = distances < distances[zone]
             self._reader_misses[is_upstream] *= UPSTREAM_MISS_SHARE
             self._repeater_misses[is_upstream] *= UPSTREAM_REPEATER_MISS_SHARE
-        self._reader_misses *= 1 - share * coverage.shares[zone]
+        self._reader_misses *= 1 - share * coverage.get_reader_shares(zone)
         self._repeater_misses *= 1 - share * coverage.repeater_shares[zone]
         self._repeater_misses[zone] = 0
         self._is_ahead &= coverage.site_distances[coverage.own_zone] < coverage.site_distances[zone]
@@ -78,3 +78,8 @@ def create_spread(
     counts += max(len(readers) - len(points), not points) / len(counts)
     origin = next((complex(*cell.value) for each in authors if (cell := positions[each])), None)
     return RecordSpread(coverage, counts * weight / counts.sum(), origin)
+
+
+def create_repeater_spread(coverage: Coverage) -> RecordSpread:
+    """Return that of a record which every repeater needs, and no radio."""
+    return RecordSpread(coverage, np.zeros(len(coverage.points)), None)

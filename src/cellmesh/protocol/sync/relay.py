@@ -22,6 +22,7 @@ from cellmesh.protocol.core.records import (
     Receipt,
     Record,
     is_end,
+    is_links,
     is_urgent,
 )
 from cellmesh.protocol.core.roster import MAX_SWITCH_DELAY_US
@@ -39,7 +40,7 @@ from cellmesh.protocol.sync.queue import (
     QueuedItem,
     sort_messages,
 )
-from cellmesh.protocol.sync.record_spread import create_spread
+from cellmesh.protocol.sync.record_spread import create_repeater_spread, create_spread
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
 from cellmesh.protocol.sync.summaries import RECENT_AGE_US
@@ -227,6 +228,8 @@ class Relay:
         is_estimated = self.coverage.zones and limit > OLD_EXPOSURE and not has_priority
         if is_estimated and not isinstance(record, Cell):
             item.spread = create_spread(self._context, store, self.coverage, record)
+        elif is_estimated and self.coverage.is_measured and is_links(record):
+            item.spread = create_repeater_spread(self.coverage)
 
     def offer_record(self, record: Record, demand: float, now_us: int) -> None:
         if (

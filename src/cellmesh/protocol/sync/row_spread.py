@@ -34,8 +34,10 @@ class RowSpread:
         if zone is None:
             return None
         addresses = [row.address for row in rows]
+        if coverage.is_measured:  # Readers that a far repeater reaches mostly hear many others.
+            weights = weights * weights
         old_shares = self._miss_shares[:, addresses]
-        new_shares = old_shares * (1 - coverage.shares[zone])
+        new_shares = old_shares * (1 - coverage.get_reader_shares(zone))
         factors = (new_shares * weights).sum(-1) / weights.sum()
         is_sent = np.arange(len(Form))[:, None] <= [row.form for row in rows]
         new_shares = (new_shares / factors[..., None]).clip(*MISS_SHARE_RANGE)

@@ -6,7 +6,16 @@ from cellmesh.protocol.access.contention import BUSY_ROUNDS, WindowBackoff
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
-from cellmesh.protocol.core.records import END, SITE, Cell, Key, Message, Receipt, Record, is_urgent
+from cellmesh.protocol.core.records import (
+    END,
+    RELAY_KINDS,
+    Cell,
+    Key,
+    Message,
+    Receipt,
+    Record,
+    is_urgent,
+)
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.in_flight import InFlightRecords
@@ -203,7 +212,7 @@ class Window:
                     self.are_windows_idle(now_us) or now_us > since_us + self._grid.catch_up_us
                 ):
                     yield record, since_us
-            elif not (isinstance(record, Cell) and record.kind == SITE):
+            elif not (isinstance(record, Cell) and record.kind in RELAY_KINDS):
                 is_end = isinstance(record, Cell) and record.kind == END
                 yield record, now_us if is_end else since_us
 

@@ -31,6 +31,7 @@ from cellmesh.protocol.wire.frames import (
     FrameOrigin,
     Item,
     JointConfirmations,
+    LinkChecks,
     LivenessSet,
     PeerMarker,
     Reservation,
@@ -77,6 +78,7 @@ PURPOSES: dict[type, Purpose] = {
     CallMarker: Purpose.MESSAGES,
     JointConfirmations: Purpose.MESSAGES,
     CountedSummary: Purpose.SUMMARIES,
+    LinkChecks: Purpose.SCHEDULING,
 }
 ITEM_TYPES = tuple(PURPOSES)
 AGE_UNIT_US = 4 * SECOND_US  # Times are rounded down to multiples, so hops add no further error.
@@ -170,15 +172,23 @@ def _read_route(reader: BitReader, origin: FrameOrigin) -> Route:
     )
 
 
+def _write_checks(writer: BitWriter, checks: tuple[int, ...]) -> None:
+    writer.write_unsigned(len(checks), 3)
+    for check in checks:
+        writer.write_bits(check, SENDER_CHECK_BITS)
+
+
+def _read_checks(reader: BitReader) -> tuple[int, ...]:
+    return tuple(reader.read_bits(SENDER_CHECK_BITS) for _ in range(reader.read_unsigned(3)))
+
+
 def _write_turn_usage(writer: BitWriter, usage: TurnUsage) -> None:
     writer.write_unsigned(len(usage.claims) - 1, 2)
     for index, (address, colour) in enumerate(usage.claims):
         if index:
             writer.write_unsigned(address, 5)
         writer.write_unsigned(colour, 3)
-    writer.write_unsigned(len(usage.sender_checks), 3)
-    for check in usage.sender_checks:
-        writer.write_bits(check, SENDER_CHECK_BITS)
+    _write_checks(writer, usage.sender_checks)
     writer.write_flag(usage.is_resigning)
 
 
@@ -190,8 +200,7 @@ def _read_turn_usage(reader: BitReader, origin: FrameOrigin) -> TurnUsage:
         )
         for index in range(reader.read_unsigned(2) + 1)
     )
-    checks = tuple(reader.read_bits(SENDER_CHECK_BITS) for _ in range(reader.read_unsigned(3)))
-    return TurnUsage(claims, checks, reader.read_flag())
+    return TurnUsage(claims, _read_checks(reader), reader.read_flag())
 
 
 @share_results(64)
@@ -222,6 +231,8 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
             items.append(read_summary(reader, origin, item_type is CountedSummary))
         elif item_type is Filter:
             items.append(read_filter(reader, origin))
+        elif item_type is LinkChecks:
+            items.append(LinkChecks(_read_checks(reader)))
         elif item_type is MissingMessages:
             items.append(read_request(reader))
         elif item_type is LivenessSet:
@@ -303,6 +314,8 @@ class FrameBody:
                 write_liveness_set(writer, item, origin)
             case Route():
                 _write_route(writer, item, origin)
+            case LinkChecks():
+                _write_checks(writer, item.checks)
             case TurnUsage():
                 _write_turn_usage(writer, item)
         return writer, item_type, telemetry_bits

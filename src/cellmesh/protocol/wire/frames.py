@@ -1,5 +1,6 @@
 """The items that frames carry. All their times are on the mesh clock."""
 
+import hashlib
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
@@ -24,6 +25,12 @@ CELLS_TOPIC = -2
 LAST_ROWS_TOPIC = -3
 ROWS_TOPIC = -4
 ROW_TOPICS = (LAST_ROWS_TOPIC, ROWS_TOPIC)
+
+
+def compute_sender_check(sender: int, turn: int) -> int:
+    """Return a hash that is never 0. Two senders have equal ones in a third of the turns."""
+    data = hashlib.blake2s(f"{sender}/{turn}".encode(), digest_size=2).digest()
+    return 1 + int.from_bytes(data) % ((1 << SENDER_CHECK_BITS) - 1)
 
 
 class Fragment(NamedTuple):
@@ -84,6 +91,12 @@ class PeerMarker:
 @dataclass(frozen=True)
 class CallMarker:
     """The first item of a frame with urgent records or bulletins, which may take any slot."""
+
+
+class LinkChecks(NamedTuple):
+    """By repeater: a salted hash of the `LINKS` cell that the sender holds, or 0 for none."""
+
+    checks: tuple[int, ...]
 
 
 class Summary(NamedTuple):
@@ -168,6 +181,7 @@ Item = (
     | JointConfirmations
     | Reservation
     | Congestion
+    | LinkChecks
     | PeerMarker
     | CallMarker
     | Summary

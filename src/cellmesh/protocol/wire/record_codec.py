@@ -15,6 +15,8 @@ from cellmesh.protocol.core.records import (
     FORK,
     IDENTITY,
     KIND_COUNT,
+    LINK_LEVEL_BITS,
+    LINKS,
     LOSS,
     MAX_LINK_COUNT,
     POSITION,
@@ -32,7 +34,7 @@ from cellmesh.protocol.core.records import (
     has_dated_cells,
 )
 from cellmesh.protocol.core.rows import TICK_MS
-from cellmesh.protocol.provisioning import ADDRESS_BITS, Network
+from cellmesh.protocol.provisioning import ADDRESS_BITS, MAX_NODE_COUNT, Network
 from cellmesh.protocol.values import (
     MAX_DISPLAY_NAME_SIZE_BYTES,
     MAX_STATUS_SIZE_BYTES,
@@ -49,6 +51,7 @@ from cellmesh.protocol.wire.place_codec import read_place, write_place
 from cellmesh.protocol.wire.roster_codec import MEMBERSHIP_KINDS, read_membership, write_membership
 from cellmesh.protocol.wire.text_codec import read_text, write_text
 
+REPEATER_COUNT_ORDER = 6
 ROTATED_KIND_COUNT = 10  # Their codes start at `END`, so that it has the shortest.
 COORDINATE_ORDER = 9
 TYPICAL_TEMPERATURE_C = 22
@@ -131,6 +134,10 @@ def write_value(writer: BitWriter, kind: int, value: Any) -> None:
         writer.write_signed(temperature_c - TYPICAL_TEMPERATURE_C, 4)
     elif kind == FORK:
         writer.write_bits(value, SESSION_ID_BITS)
+    elif kind == LINKS:
+        writer.write_unsigned(len(value), REPEATER_COUNT_ORDER)
+        for level in value:
+            writer.write_bits(level, LINK_LEVEL_BITS)
     else:
         write_text(writer, value)
 
@@ -144,6 +151,9 @@ def read_value(reader: BitReader, kind: int) -> Any:
         if battery_percent > 100 or not MIN_TEMPERATURE_C <= temperature_c <= MAX_TEMPERATURE_C:
             raise MalformedFrameError(f"{battery_percent=} or {temperature_c=} is out of range")
         return pack_telemetry(battery_percent, temperature_c)
+    if kind == LINKS:
+        count = reader.read_unsigned(REPEATER_COUNT_ORDER, MAX_NODE_COUNT)
+        return bytes(reader.read_bits(LINK_LEVEL_BITS) for _ in range(count))
     if kind == FORK:
         return reader.read_bits(SESSION_ID_BITS)
     return read_text(
