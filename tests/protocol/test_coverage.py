@@ -11,6 +11,7 @@ from cellmesh.protocol.core.records import POSITION, SITE, SITE_UNIT_M, Cell, Me
 from cellmesh.protocol.core.rows import TICK_MS, Form, Row
 from cellmesh.protocol.interface import BootContext
 from cellmesh.protocol.provisioning import Enrolment, NodeKind, provision_network
+from cellmesh.protocol.sync.queue import FRONT_VALUE
 from cellmesh.protocol.sync.record_spread import create_spread
 from cellmesh.protocol.sync.row_selection import RowSelector
 from cellmesh.protocol.sync.row_spread import RowSpread
@@ -89,12 +90,12 @@ def test_position_is_in_the_zone_of_the_nearest_site(coverage):
     assert counts.nonzero()[0].tolist() == [3, 9]
 
 
-def compute_send_value(relay, coverage, reader_zone, senders):
+def compute_send_value(relay, coverage, reader_zone, senders, weak_readers=frozenset()):
     """Return the value of a message from zone 0 after turns of `senders`."""
     relay.state.merge_rows([create_fix(20, 0, reader_zone + 1)], 0)
     relay.state.merge_rows([create_fix(21, reader_zone, reader_zone + 1)], 0)
     message = Message(20, 1, 1, 1, 1, 21, 0, (), b"text")
-    spread = create_spread(relay.context, relay.state.store, coverage, message)
+    spread = create_spread(relay.context, relay.state.store, coverage, message, weak_readers)
     for sender in senders:
         spread.note_frame(sender, 1)
     return spread.value
@@ -120,6 +121,13 @@ def test_unknown_preference_is_refused(relay):
 def test_send_is_worthless_once_the_repeaters_on_both_sides_have_sent(relay, coverage):
     senders = [OWN - 2, OWN + 2, OWN - 1, OWN + 1]
     assert compute_send_value(relay, coverage, OWN + 5, senders) < 1
+
+
+def test_send_to_a_weak_reader_keeps_its_value_until_this_repeater_has_sent(relay, coverage):
+    senders = [OWN - 2, OWN + 2, OWN - 1, OWN + 1]
+    assert compute_send_value(relay, coverage, OWN + 5, senders, {20}) < 1
+    assert compute_send_value(relay, coverage, OWN + 5, senders, {21}) > FRONT_VALUE
+    assert compute_send_value(relay, coverage, OWN + 5, [*senders, OWN, OWN], {21}) < 1
 
 
 def test_position_that_has_lasted_goes_before_an_equally_exposed_new_one(relay, coverage):

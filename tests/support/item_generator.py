@@ -115,6 +115,9 @@ class ItemGenerator:
         checks = self._draw_tuple(lambda: self._rng.getrandbits(frames.SENDER_CHECK_BITS), 0, 60)
         return frames.LinkChecks(checks)
 
+    def _draw_weak_reader_marker(self):
+        return frames.WeakReaderMarker()
+
     def _draw_congestion(self):
         return frames.Congestion()
 

@@ -69,6 +69,7 @@ class LinkTable:
         self._is_enabled = are_turns_shared and address in grid.repeaters
         self._zone = grid.repeaters.index(address) if self._is_enabled else -1
         self._cells: list[Cell | None] = []
+        self._has_heard_checks = False
         self._isolated_us = 0  # When this repeater last heard no other.
         self._are_cells_confirmed = False  # Since then, by their stamps or by another's checks.
         self._changed_us = 0  # When `_cells` did.
@@ -104,6 +105,11 @@ class LinkTable:
         turns = self.plan.turns if self._are_cells_confirmed else ()
         colours = {colour for colour, senders in enumerate(turns) if self._zone in senders}
         return colours or {rng.randrange(self._grid.colour_count)}
+
+    def are_published(self) -> bool:
+        """A radio holds only the cells that it has overheard, so their checks count too."""
+        cells = self._store.cells[LINKS]
+        return self._has_heard_checks or any(cells[each] for each in self._grid.repeaters)
 
     def get_lost_share(self) -> float:
         """Return the share of the repeaters that the plan omits, and that may follow another."""
@@ -146,6 +152,7 @@ class LinkTable:
 
     def list_differing_cells(self, item: LinkChecks, salt: int, now_us: int) -> list[Cell]:
         """If one is the older version, its send makes the holders of the newer one answer."""
+        self._has_heard_checks = True
         self._update_model(now_us)
         own_checks = self._compute_checks(salt)
         self._are_cells_confirmed |= own_checks == item.checks

@@ -38,6 +38,7 @@ from cellmesh.protocol.wire.frames import (
     Summary,
     TurnUsage,
     Update,
+    WeakReaderMarker,
 )
 
 ABSENCE_LAPS = 3  # A relay sends a record in about this many turns, so all may have been missed.
@@ -84,7 +85,7 @@ class FrameDispatcher:
             elif isinstance(item, Update):
                 self._records.receive_update(item, reception, now_us)
             elif isinstance(item, Summary):
-                self._repair.receive_summary(item, reception, now_us)
+                self._receive_summary(item, reception, now_us)
             elif isinstance(item, LivenessSet):
                 self._receive_liveness_set(item, frame, now_us)
             elif isinstance(item, Acknowledgement):
@@ -100,6 +101,9 @@ class FrameDispatcher:
             elif isinstance(item, LinkChecks):
                 for cell in self._turns.links.list_differing_cells(item, frame.origin.salt, now_us):
                     self._records.offer_record(cell, 1, now_us)
+            elif isinstance(item, WeakReaderMarker):
+                if self.relay is not None:
+                    self.relay.note_weak_reader(frame.origin.sender, now_us)
             elif not isinstance(item, Congestion | PeerMarker | CallMarker):
                 self._receive_beacon_item(item, frame, margin_db, now_us)
         if frame.origin.is_turn and self.relay is not None:
@@ -178,6 +182,12 @@ class FrameDispatcher:
     def _is_local_turn(self, sender: int) -> bool:
         """A radio's turn may reach no repeater. Where those are heard, only theirs are proof."""
         return self._backbone.hears_repeater and sender not in self._grid.initial_colours
+
+    def _receive_summary(self, item: Summary, reception: Reception, now_us: int) -> None:
+        """Another relay's summary does not replace this one's for a weak reader."""
+        if self.relay is not None and self.relay.weak_readers.has_reader(item.topics, now_us):
+            reception = reception._replace(exposure=0)
+        self._repair.receive_summary(item, reception, now_us)
 
     def _receive_liveness_set(self, item: LivenessSet, frame: Frame, now_us: int) -> None:
         uplink = self._uplink

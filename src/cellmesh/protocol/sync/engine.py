@@ -26,6 +26,7 @@ from cellmesh.protocol.sync.reception import RecordReceiver
 from cellmesh.protocol.sync.relay import Relay, create_update
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.uplink import Uplink
+from cellmesh.protocol.sync.weak_readers import is_weak_reader
 from cellmesh.protocol.sync.window import BACKLOG_RECORD_COUNT, Window
 from cellmesh.protocol.wire.envelope import HIGH_SLOT_SIZE_BYTES
 from cellmesh.protocol.wire.frame_codec import FrameBody
@@ -36,6 +37,7 @@ from cellmesh.protocol.wire.frames import (
     Reservation,
     Route,
     Rows,
+    WeakReaderMarker,
 )
 
 MAX_LISTEN_LAPS = 4  # For a clock, by a node that receives frames which it cannot open.
@@ -362,6 +364,8 @@ class Gossip:
             frame = self._framer.create_frame(slot, has_clock=True)
         elif activity in (Activity.REPORT, Activity.EXTRA_REPORT):
             frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
+            if frame and is_weak_reader(grid, self._neighbours, self._turns.links, now_us):
+                frame.body.add_item(WeakReaderMarker())
         elif activity is Activity.CALL:
             slot_count = CALL_REPORT_COUNT if grid.get_kind(slot) is SlotKind.REPORT else 1
             frame = self._build_call(slot, slot_count, now_us)

@@ -4,6 +4,8 @@ A send is worth the readers and the repeaters that it would be the first to reac
 are worth most go first, and one that is worth less than 1 is dropped. See journal/overload.md.
 """
 
+from collections.abc import Set
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -20,17 +22,28 @@ PREFERRED_WEIGHT = 2
 RECEIPT_WEIGHT = 0.3  # Of a receipt's reader, who already knows that a relay has the message.
 AHEAD_SHARE = 0.2  # A zone to which no sender was as near counts so much, in range or not.
 UPSTREAM_REPEATER_MISS_SHARE = 0.1
+# On terrain, each overheard send leaves more value, and the weak readers have their own term.
+MEASURED_REPEATER_WEIGHT = 0.4
+WEAK_SHARE_EXPONENT = 0.6  # So that one weak reader of a large channel is worth a send.
+OWN_WEAK_SHARE = 0.85  # A weak reader receives this share of this repeater's turns,
+OTHER_WEAK_SHARE = 0.1  # and this share of any other's.
 
 
 class RecordSpread:
     def __init__(
-        self, coverage: Coverage, reader_shares: NDArray[np.float64], origin: complex | None
+        self,
+        coverage: Coverage,
+        reader_shares: NDArray[np.float64],
+        origin: complex | None,
+        repeater_weight: float = 1,
+        weak_share: float = 0,
     ) -> None:
         """`reader_shares` is by zone, and `origin` is the position of the record's author."""
         self._coverage = coverage
         self._origin = origin  # None after the first frame.
         self._reader_misses = reader_shares
-        self._repeater_misses = np.ones(len(reader_shares))
+        self._repeater_misses = np.full(len(reader_shares), float(repeater_weight))
+        self._weak_miss_share = weak_share
         self._repeater_misses[coverage.own_zone] = 0
         self._is_ahead = np.ones(len(reader_shares), bool)
         self.value = self._compute_value()
@@ -48,28 +61,35 @@ class RecordSpread:
         self._reader_misses *= 1 - share * coverage.get_reader_shares(zone)
         self._repeater_misses *= 1 - share * coverage.repeater_shares[zone]
         self._repeater_misses[zone] = 0
+        self._weak_miss_share *= 1 - share * (
+            OWN_WEAK_SHARE if zone == coverage.own_zone else OTHER_WEAK_SHARE
+        )
         self._is_ahead &= coverage.site_distances[coverage.own_zone] < coverage.site_distances[zone]
         self.value = self._compute_value()
 
     def note_delivery(self) -> None:
-        self._reader_misses[:] = 0
+        self._reader_misses[:] = self._weak_miss_share = 0
         self.value = self._compute_value()
 
     def _compute_value(self) -> float:
         coverage, zone = self._coverage, self._coverage.own_zone
         shares = np.maximum(coverage.shares[zone], AHEAD_SHARE * self._is_ahead)
-        reader_share = (self._reader_misses * shares).sum()
+        reader_share = (self._reader_misses * shares).sum() + OWN_WEAK_SHARE * self._weak_miss_share
         repeater_count = (self._repeater_misses * coverage.repeater_shares[zone]).sum()
         return float(reader_share / UNIT_READER_SHARE + repeater_count / UNIT_REPEATER_COUNT)
 
 
 def create_spread(
-    context: NodeContext, store: RecordStore, coverage: Coverage, record: Message | Receipt
+    context: NodeContext,
+    store: RecordStore,
+    coverage: Coverage,
+    record: Message | Receipt,
+    weak_readers: Set[int] = frozenset(),
 ) -> RecordSpread:
     """A reader without a known position is as likely to be in any zone."""
     positions = store.cells[POSITION]
     authors, readers = [record.owner], list(list_recipients(context.network, record.recipient))
-    weight = max(1, len(readers)) ** READER_COUNT_EXPONENT
+    weight = 1 if coverage.is_measured else max(1, len(readers)) ** READER_COUNT_EXPONENT
     weight *= PREFERRED_WEIGHT if context.prefers_messages else 1
     if isinstance(record, Receipt):
         authors, readers, weight = readers, authors, RECEIPT_WEIGHT
@@ -77,7 +97,12 @@ def create_spread(
     counts = coverage.count_points(points)
     counts += max(len(readers) - len(points), not points) / len(counts)
     origin = next((complex(*cell.value) for each in authors if (cell := positions[each])), None)
-    return RecordSpread(coverage, counts * weight / counts.sum(), origin)
+    repeater_weight = MEASURED_REPEATER_WEIGHT if coverage.is_measured else 1
+    weak_count = len(weak_readers & set(readers)) if isinstance(record, Message) else 0
+    weak_share = weight * (weak_count / max(1, len(readers))) ** WEAK_SHARE_EXPONENT
+    return RecordSpread(
+        coverage, counts * weight / counts.sum(), origin, repeater_weight, weak_share
+    )
 
 
 def create_repeater_spread(coverage: Coverage) -> RecordSpread:

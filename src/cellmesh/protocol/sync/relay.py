@@ -45,6 +45,7 @@ from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
 from cellmesh.protocol.sync.summaries import RECENT_AGE_US
 from cellmesh.protocol.sync.urgency import list_predecessors
+from cellmesh.protocol.sync.weak_readers import WeakReaders
 from cellmesh.protocol.values import PLACE_KINDS
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
@@ -122,6 +123,7 @@ class Relay:
         self.acknowledgements = PendingAcknowledgements(state.store)
         self.grants = WindowGrants(grid)
         self.coverage = Coverage(context, grid, state.store)
+        self.weak_readers = WeakReaders(grid)
         self.rows = RowSelector(context, grid, state, self.coverage)
 
     @property
@@ -161,6 +163,11 @@ class Relay:
                 self._repair.summarizer.note_need(topic, False, now_us)
         for topic in (CELLS_TOPIC, ALL_TOPIC) if is_returned else ():
             self._repair.summarizer.note_need(topic, False, now_us)
+
+    def note_weak_reader(self, sender: int, now_us: int) -> None:
+        if (member := self._state.directory.get_member(sender)) is not None:
+            topics = map_recipient_names(self._context.network, member)
+            self.weak_readers.note_marker(sender, topics, now_us)
 
     def note_heard_turn(self, frame: Frame, exposure: float) -> None:
         if self.queue.has_parallel_paths():
@@ -227,7 +234,8 @@ class Relay:
         item = queue.push_record(record, limit, created_us, now_us, has_priority)
         is_estimated = self.coverage.zones and limit > OLD_EXPOSURE and not has_priority
         if is_estimated and not isinstance(record, Cell):
-            item.spread = create_spread(self._context, store, self.coverage, record)
+            weak_readers = self.weak_readers.list_addresses(now_us)
+            item.spread = create_spread(self._context, store, self.coverage, record, weak_readers)
         elif is_estimated and self.coverage.is_measured and is_links(record):
             item.spread = create_repeater_spread(self.coverage)
 

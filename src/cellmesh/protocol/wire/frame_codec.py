@@ -40,6 +40,7 @@ from cellmesh.protocol.wire.frames import (
     Summary,
     TurnUsage,
     Update,
+    WeakReaderMarker,
 )
 from cellmesh.protocol.wire.record_codec import RecordContext, read_record, write_record
 from cellmesh.protocol.wire.repair_codec import (
@@ -79,6 +80,7 @@ PURPOSES: dict[type, Purpose] = {
     JointConfirmations: Purpose.MESSAGES,
     CountedSummary: Purpose.SUMMARIES,
     LinkChecks: Purpose.SCHEDULING,
+    WeakReaderMarker: Purpose.SCHEDULING,
 }
 ITEM_TYPES = tuple(PURPOSES)
 AGE_UNIT_US = 4 * SECOND_US  # Times are rounded down to multiples, so hops add no further error.
@@ -221,7 +223,7 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
             items.append(Reservation(address))
         elif item_type is PeerMarker:
             items.append(PeerMarker(reader.read_bits(ADDRESS_BITS) if reader.read_flag() else None))
-        elif item_type in (Congestion, CallMarker):
+        elif item_type in (Congestion, CallMarker, WeakReaderMarker):
             items.append(item_type())
         elif item_type is Confirmations:
             items.append(read_confirmations(reader, origin))

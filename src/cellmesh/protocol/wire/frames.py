@@ -82,6 +82,11 @@ class Congestion:
 
 
 @dataclass(frozen=True)
+class WeakReaderMarker:
+    """In a report: the sender is in a dense mesh, but receives few of its repeaters."""
+
+
+@dataclass(frozen=True)
 class PeerMarker:
     """The first item of a frame at low power, whose requests are only for the radios nearby."""
 
@@ -183,6 +188,7 @@ Item = (
     | Congestion
     | LinkChecks
     | PeerMarker
+    | WeakReaderMarker
     | CallMarker
     | Summary
     | Filter
