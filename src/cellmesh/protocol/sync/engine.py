@@ -26,6 +26,7 @@ from cellmesh.protocol.sync.reception import RecordReceiver
 from cellmesh.protocol.sync.relay import Relay, create_update
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.uplink import Uplink
+from cellmesh.protocol.sync.weak_readers import is_weak_reader
 from cellmesh.protocol.sync.window import BACKLOG_RECORD_COUNT, Window
 from cellmesh.protocol.wire.envelope import HIGH_SLOT_SIZE_BYTES
 from cellmesh.protocol.wire.frame_codec import FrameBody
@@ -36,6 +37,7 @@ from cellmesh.protocol.wire.frames import (
     Reservation,
     Route,
     Rows,
+    WeakReaderMarker,
 )
 
 MAX_LISTEN_LAPS = 4  # For a clock, by a node that receives frames which it cannot open.
@@ -362,6 +364,8 @@ class Gossip:
             frame = self._framer.create_frame(slot, has_clock=True)
         elif activity in (Activity.REPORT, Activity.EXTRA_REPORT):
             frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
+            if frame and is_weak_reader(grid, self._neighbours, self._turns.links, now_us):
+                frame.body.add_item(WeakReaderMarker())
         elif activity is Activity.CALL:
             slot_count = CALL_REPORT_COUNT if grid.get_kind(slot) is SlotKind.REPORT else 1
             frame = self._build_call(slot, slot_count, now_us)
@@ -589,7 +593,11 @@ class Gossip:
         self._turns.peers = peers = self._backbone.list_peers(now_us)
         relays = self._neighbours.list_relays(now_us)
         relay.set_peers(peers, len(relays), len(relays.keys() - self.grid.repeaters))
-        relay.coverage.update_shares(relays if relay.queue.has_parallel_paths() else {})
+        state, links = self._state, self._turns.links
+        if not state.is_ended and (levels := links.claim_levels(state.presence.heard_us, now_us)):
+            state.write_links(levels, now_us)
+            self._records.spread_changes(now_us)
+        relay.coverage.update_shares(relays if relay.queue.has_parallel_paths() else {}, links)
         self._turns.is_site_pending = (self._context.address, SITE) in self._state.unacknowledged
         if relays:  # Only a relay can echo.
             relay.repeat_own_records(now_us)
@@ -635,6 +643,8 @@ class Gossip:
             backbone.note_advertisement(True, now_us)
         if relay.queue.has_parallel_paths() and self.uplink.admission.is_congested():
             body.add_item(Congestion())
+        if checks := turns.links.draw_checks(body.origin.salt, self._context.rng, now_us):
+            body.add_item(checks)
         may_repeat = self._budget.has_surplus(now_us) and backbone.get_parent() is not None
         relay.add_bulletins(body, now_us)
         self.uplink.confirmations.fill_turn(body, now_us)
