@@ -225,8 +225,10 @@ class Owner:
         """
         source_kind, value = PLACE_KINDS[DISPLACED_KINDS.index(displaced.kind)], displaced.value
         source = self._own.get(source_kind)
-        if source is None or source.seen_stamp is None or displaced.stamp <= source.seen_stamp:
+        if source is None or source.seen_stamp is None:
             return
+        if not source.seen_stamp < displaced.stamp <= source.stamp:
+            return  # This disk has seen it, or the lost disk itself has replaced it.
         source.seen_stamp = displaced.stamp
         self._context.store_record(f"{OWN_KEY_PREFIX}{source_kind}", source)
         if (kind := self._find_target_kind(source_kind, value)) is None:
@@ -302,14 +304,14 @@ class Owner:
         )
 
     def _find_target_kind(self, source_kind: int, value: str) -> int | None:
-        """A cell with a deletion goes before an empty one, which may hide another unseen place."""
+        """An empty cell goes first: a reuse would raise a `seen_stamp` above unseen places."""
         places = {kind: own for kind, own in self._own.items() if kind in PLACE_KINDS}
         kinds = [kind for kind, own in places.items() if own.source_kind == source_kind]
         if value != DELETED_PLACE and not any(
             have_same_id(x.value, value) for x in places.values()
         ):
-            kinds += sorted(kind for kind, own in places.items() if own.value == DELETED_PLACE)
             kinds += (kind for kind in PLACE_KINDS if kind not in places)
+            kinds += sorted(kind for kind, own in places.items() if own.value == DELETED_PLACE)
         return next(iter(kinds), None)
 
     def _is_guess(self, kind: int) -> bool:

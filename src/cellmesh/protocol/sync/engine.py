@@ -26,6 +26,7 @@ from cellmesh.protocol.sync.reception import RecordReceiver
 from cellmesh.protocol.sync.relay import Relay, create_update
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.uplink import Uplink
+from cellmesh.protocol.sync.weak_readers import is_weak_reader
 from cellmesh.protocol.sync.window import BACKLOG_RECORD_COUNT, Window
 from cellmesh.protocol.wire.envelope import HIGH_SLOT_SIZE_BYTES
 from cellmesh.protocol.wire.frame_codec import FrameBody
@@ -36,6 +37,7 @@ from cellmesh.protocol.wire.frames import (
     Reservation,
     Route,
     Rows,
+    WeakReaderMarker,
 )
 
 MAX_LISTEN_LAPS = 4  # For a clock, by a node that receives frames which it cannot open.
@@ -279,13 +281,17 @@ class Gossip:
         )
         is_dense = len(margins_db) > MAX_SPARSE_COUNT
         self.uplink.reporter.has_many_repeaters = self._liveness.has_many_repeaters = is_dense
-        self._peers.is_enabled = is_dense and not self._backbone.is_relay
         self._offers.expire_records(now_us)
         # A radio that was cut off relays until it has a route, but needs no other node's mail.
         backbone = self._backbone
-        is_leaf = is_dense and not (context.is_repeater or backbone.has_dependent_radio(now_us))
+        repair = self._repair
+        repair.note_repeater_count(len(margins_db), now_us)
+        is_leaf = repair.absences.is_dense and not (
+            context.is_repeater or backbone.has_dependent_radio(now_us)
+        )
         is_quiet = not is_dense and backbone.is_leaf(now_us)
-        self._repair.set_role(backbone.is_relay and not (is_leaf or is_quiet), now_us)
+        repair.set_role(backbone.is_relay and not (is_leaf or is_quiet), now_us)
+        self._peers.is_enabled = repair.absences.is_dense and not repair.is_relay
         if not self._backbone.is_relay:
             self.relay, self._window.are_turns_lost = None, False
         elif self.relay is None:
@@ -358,17 +364,20 @@ class Gossip:
             frame = self._framer.create_frame(slot, has_clock=True)
         elif activity in (Activity.REPORT, Activity.EXTRA_REPORT):
             frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
+            if frame and is_weak_reader(grid, self._neighbours, self._turns.links, now_us):
+                frame.body.add_item(WeakReaderMarker())
         elif activity is Activity.CALL:
             slot_count = CALL_REPORT_COUNT if grid.get_kind(slot) is SlotKind.REPORT else 1
             frame = self._build_call(slot, slot_count, now_us)
         elif activity is Activity.PEER_FRAME:
-            frame = self._framer.create_frame(slot, False, slot_count := grid.report_count + 1)
+            window = grid.find_slot(SlotKind.WINDOW, slot)
+            frame = self._framer.create_frame(slot, False, slot_count := window - slot + 1)
             is_free = min(self._slots.values(), default=0) >= slot + slot_count
-            is_free &= not self._is_window_reserved(slot + grid.report_count, now_us)
+            is_free &= not self._is_window_reserved(window, now_us)
             if not (
                 is_free
                 and self._budget.has_reserve(now_us)
-                and self._peers.fill_frame(frame.body, now_us)
+                and self._peers.fill_frame(frame.body, slot, now_us)
             ):
                 return
         elif activity is Activity.WINDOW:
@@ -584,7 +593,11 @@ class Gossip:
         self._turns.peers = peers = self._backbone.list_peers(now_us)
         relays = self._neighbours.list_relays(now_us)
         relay.set_peers(peers, len(relays), len(relays.keys() - self.grid.repeaters))
-        relay.coverage.update_shares(relays if relay.queue.has_parallel_paths() else {})
+        state, links = self._state, self._turns.links
+        if not state.is_ended and (levels := links.claim_levels(state.presence.heard_us, now_us)):
+            state.write_links(levels, now_us)
+            self._records.spread_changes(now_us)
+        relay.coverage.update_shares(relays if relay.queue.has_parallel_paths() else {}, links)
         self._turns.is_site_pending = (self._context.address, SITE) in self._state.unacknowledged
         if relays:  # Only a relay can echo.
             relay.repeat_own_records(now_us)
@@ -630,6 +643,8 @@ class Gossip:
             backbone.note_advertisement(True, now_us)
         if relay.queue.has_parallel_paths() and self.uplink.admission.is_congested():
             body.add_item(Congestion())
+        if checks := turns.links.draw_checks(body.origin.salt, self._context.rng, now_us):
+            body.add_item(checks)
         may_repeat = self._budget.has_surplus(now_us) and backbone.get_parent() is not None
         relay.add_bulletins(body, now_us)
         self.uplink.confirmations.fill_turn(body, now_us)

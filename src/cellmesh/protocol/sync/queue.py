@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.context import DISTANT_PAST_US
+from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import (
     CALL_LOG,
@@ -23,6 +24,7 @@ from cellmesh.protocol.core.records import (
     Message,
     Receipt,
     Record,
+    is_links,
     is_urgent,
 )
 from cellmesh.protocol.sync.bulletins import is_bulletin
@@ -53,6 +55,7 @@ class QueuedItem:
     is_pushed: bool = False  # It is queued for all readers, not only on request.
     is_urgent: bool = False
     is_sent: bool = False
+    requesters: set[int] = field(default_factory=set)  # Those that still lack it, if known.
     is_overheard: bool = False  # In a turn of another relay.
     is_lost: bool = False  # A peer has missed the turn that had it.
     holders: set[int] = field(default_factory=set)  # The nodes that were heard with it.
@@ -76,6 +79,11 @@ class QueuedItem:
     def is_repeat(self) -> bool:
         """This relay has sent it, and no node is known to have missed it."""
         return self.is_sent and self.demand <= 0 and not self.is_lost
+
+    def remove_requester(self, address: int) -> None:
+        if self.requesters == {address}:
+            self.demand = 0
+        self.requesters.discard(address)
 
 
 class _UrgentMessage(NamedTuple):
@@ -136,8 +144,24 @@ class GossipQueue:
         item = self._items.setdefault(record.key, QueuedItem(record, now_us))
         item.demand = max(item.demand, demand)
         item.is_urgent |= is_urgent(record)
+        if is_links(record):  # A repeater without it jams others.
+            item.fresh_until_us = now_us + FRESH_ROUNDS * self._round_us
         if record.order > item.record.order:
             item.record = record
+
+    def note_request(self, request: MissingMessages, requester: int) -> None:
+        """Call this after `request_record`. A request omits only its highest numbers."""
+        for item in () if self.has_parallel_paths() else self._items.values():
+            message = item.record
+            if not (isinstance(message, Message) and message.owner == request.sender):
+                continue
+            if request.includes_link(message.link):
+                item.requesters.add(requester)
+            elif message.number < request.numbers[-1] and request.session_id in (
+                None,
+                message.session_id,
+            ):
+                item.remove_requester(requester)
 
     def remove_item(self, key: Key) -> None:
         self._items.pop(key, None)
@@ -163,6 +187,7 @@ class GossipQueue:
             item.exposure += exposure
             item.demand -= exposure
             item.is_overheard |= exposure > 0
+            item.remove_requester(sender)
             if item.spread:
                 item.spread.note_frame(sender if exposure else -1, 1)
             self.note_holder(record.key, sender)
@@ -238,6 +263,7 @@ class GossipQueue:
             is_at_front = item.is_pushed and item.is_at_front
             is_at_front &= item.limit > 1 and (
                 isinstance(item.record, Message)
+                or (is_links(item.record) and item.spread is not None)
                 or (is_bulletin(item.record) and self.has_parallel_paths())
             )
             if not item.is_sent and (is_sole_copy or is_at_front or self._is_needed_on_path(item)):
@@ -267,6 +293,8 @@ class GossipQueue:
                 -item.missing_exposure,
             )
         )
+        if not self.has_parallel_paths():
+            other_items = _interleave_owners(other_items)
         other_items.sort(key=lambda item: (item.is_repeat, self._get_priority(item.record, now_us)))
         return sort_messages(_interleave_owners(fresh_items)), sort_messages(other_items)
 

@@ -71,7 +71,7 @@ class RecordReceiver:
             relay.acknowledgements.add_exposure(record, exposure * is_whole)
             # A relay repeats only its own records until they are acknowledged.
             is_awaited = not origin.is_turn or self._is_author(origin.sender, record)
-            if is_awaited and self._is_covered(record, origin.sender):
+            if is_awaited and not relay.is_busy_leaf and self._is_covered(record, origin.sender):
                 relay.acknowledgements.add_record(record, demand)
                 if is_new or origin.sender == record.owner:
                     self._repair.custody.add_record(record)
@@ -84,6 +84,8 @@ class RecordReceiver:
             is_sparse = self._offers.relay_count < MAX_SPARSE_COUNT
             if relay is not None or is_sparse or is_end(record):
                 self._offers.note_overheard_record(record, relay is not None, now_us)
+            else:
+                self._repair.overheard.add_record(record)
         elif is_new and relay is None and self._needs_repeater(record, reception, now_us):
             self._offers.note_overheard_record(record, False, now_us)
 
@@ -179,4 +181,6 @@ class RecordReceiver:
         if not (is_own_send or self._needs_repeater(record, reception, now_us)):
             self._uplink.note_echo(record, now_us)
         self._repair.custody.note_echo(record, origin.sender)
+        if not reception.is_local:
+            self._repair.overheard.remove_record(record)
         self._state.note_held_elsewhere(record, (origin.sender, origin.session_id))

@@ -22,6 +22,7 @@ from cellmesh.protocol.core.records import (
     Receipt,
     Record,
     is_end,
+    is_links,
     is_urgent,
 )
 from cellmesh.protocol.core.roster import MAX_SWITCH_DELAY_US
@@ -39,11 +40,12 @@ from cellmesh.protocol.sync.queue import (
     QueuedItem,
     sort_messages,
 )
-from cellmesh.protocol.sync.record_spread import create_spread
+from cellmesh.protocol.sync.record_spread import create_repeater_spread, create_spread
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
 from cellmesh.protocol.sync.summaries import RECENT_AGE_US
 from cellmesh.protocol.sync.urgency import list_predecessors
+from cellmesh.protocol.sync.weak_readers import WeakReaders
 from cellmesh.protocol.values import PLACE_KINDS
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
@@ -122,7 +124,13 @@ class Relay:
         self.acknowledgements = PendingAcknowledgements(state.store)
         self.grants = WindowGrants(grid)
         self.coverage = Coverage(context, grid, state.store)
+        self.weak_readers = WeakReaders(grid)
         self.rows = RowSelector(context, grid, state, self.coverage)
+
+    @property
+    def is_busy_leaf(self) -> bool:
+        """It takes turns for its own backlog, and leaves all other records to the repeaters."""
+        return self.is_leaf and len(self._state.unacknowledged) >= OWN_RECORD_COUNT
 
     def has_backlog(self) -> bool:
         """A repeater's radios also wait for the messages that all its peers already hold."""
@@ -157,6 +165,11 @@ class Relay:
         for topic in (CELLS_TOPIC, ALL_TOPIC) if is_returned else ():
             self._repair.summarizer.note_need(topic, False, now_us)
 
+    def note_weak_reader(self, sender: int, now_us: int) -> None:
+        if (member := self._state.directory.get_member(sender)) is not None:
+            topics = map_recipient_names(self._context.network, member)
+            self.weak_readers.note_marker(sender, topics, now_us)
+
     def note_heard_turn(self, frame: Frame, exposure: float) -> None:
         if self.queue.has_parallel_paths():
             self._liveness.risks.note_turn(frame.items, exposure, frame.origin.time_us)
@@ -185,6 +198,10 @@ class Relay:
         """Take a record that is new to this node."""
         store, queue = self._state.store, self.queue
         if not (topics := list_topics(record)):
+            return
+        if self.is_busy_leaf and not (
+            record.key in self._state.unacknowledged or is_urgent(record)
+        ):
             return
         created_us = now_us if isinstance(record, Receipt) else store.get_created_us(record)
         settled_us = now_us + self._grid.spread_us
@@ -222,7 +239,10 @@ class Relay:
         item = queue.push_record(record, limit, created_us, now_us, has_priority)
         is_estimated = self.coverage.zones and limit > OLD_EXPOSURE and not has_priority
         if is_estimated and not isinstance(record, Cell):
-            item.spread = create_spread(self._context, store, self.coverage, record)
+            weak_readers = self.weak_readers.list_addresses(now_us)
+            item.spread = create_spread(self._context, store, self.coverage, record, weak_readers)
+        elif is_estimated and self.coverage.is_measured and is_links(record):
+            item.spread = create_repeater_spread(self.coverage)
 
     def offer_record(self, record: Record, demand: float, now_us: int) -> None:
         if (
@@ -246,7 +266,7 @@ class Relay:
 
     def add_urgent_records(self, body: FrameBody, now_us: int) -> None:
         """They go by exposure alone: in a round robin of owners, a call would yield to all."""
-        items = [item for item in chain(*self.queue.list_due_items(now_us)) if item.is_urgent]
+        items = [item for item in chain(*self.queue.list_due_items(now_us)) if self._is_first(item)]
         items.sort(key=lambda item: (is_bulletin(item.record), item.exposure))
         self._add_items(body, items, 0)
         # A relay that stops has one or two turns left, and no other node has its notice.
@@ -289,7 +309,7 @@ class Relay:
         self._repeat_ends(now_us)
         added_records = [each.content for each in body.items if isinstance(each, Update)]
         fresh_items, answers = (
-            [item for item in items if not (item.is_urgent or item.record in added_records)]
+            [item for item in items if not (self._is_first(item) or item.record in added_records)]
             for items in self.queue.list_due_items(now_us)
         )
         repeats = [item for item in fresh_items if item.is_repeat] if answers else []
@@ -337,6 +357,11 @@ class Relay:
         # A frame would not shorten a backlog, and would keep this relay from receiving radios.
         return 0 < len(items) == len(body.items) and not self.grants.is_contended(now_us)
 
+    def _is_first(self, item: QueuedItem) -> bool:
+        """In a small mesh, few readers lack a call after a message's exposure. It then waits."""
+        is_spread = item.is_repeat and item.exposure >= MESSAGE_EXPOSURE
+        return item.is_urgent and not (is_spread and self._grid.is_small)
+
     def _add_repair(
         self, body: FrameBody, answers: list[QueuedItem], due_bits: int, is_idle: bool, now_us: int
     ) -> None:
@@ -356,6 +381,8 @@ class Relay:
         )
         repair.summarizer.add_splits(body, int(body.free_bits * (1 - REQUEST_SHARE)))
         if are_answers_first and (self.is_leaf or any(item.demand > 0 for item in mail[1:])):
+            if self._grid.is_small and not self.is_leaf:  # A call or a roster change may wait.
+                repair.summarizer.add_summaries(body, [CELLS_TOPIC], 1, 1, now_us)
             return
         summary_count, min_score = (IDLE_SUMMARY_COUNT, 0.25) if is_idle else (1, 1.0)
         if self.queue.has_parallel_paths() and not is_idle:

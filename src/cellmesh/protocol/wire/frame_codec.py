@@ -25,11 +25,13 @@ from cellmesh.protocol.wire.frames import (
     Claim,
     Confirmations,
     Congestion,
+    CountedSummary,
     Filter,
     Fragment,
     FrameOrigin,
     Item,
     JointConfirmations,
+    LinkChecks,
     LivenessSet,
     PeerMarker,
     Reservation,
@@ -38,6 +40,7 @@ from cellmesh.protocol.wire.frames import (
     Summary,
     TurnUsage,
     Update,
+    WeakReaderMarker,
 )
 from cellmesh.protocol.wire.record_codec import RecordContext, read_record, write_record
 from cellmesh.protocol.wire.repair_codec import (
@@ -75,6 +78,9 @@ PURPOSES: dict[type, Purpose] = {
     PeerMarker: Purpose.REPAIR,
     CallMarker: Purpose.MESSAGES,
     JointConfirmations: Purpose.MESSAGES,
+    CountedSummary: Purpose.SUMMARIES,
+    LinkChecks: Purpose.SCHEDULING,
+    WeakReaderMarker: Purpose.SCHEDULING,
 }
 ITEM_TYPES = tuple(PURPOSES)
 AGE_UNIT_US = 4 * SECOND_US  # Times are rounded down to multiples, so hops add no further error.
@@ -168,15 +174,23 @@ def _read_route(reader: BitReader, origin: FrameOrigin) -> Route:
     )
 
 
+def _write_checks(writer: BitWriter, checks: tuple[int, ...]) -> None:
+    writer.write_unsigned(len(checks), 3)
+    for check in checks:
+        writer.write_bits(check, SENDER_CHECK_BITS)
+
+
+def _read_checks(reader: BitReader) -> tuple[int, ...]:
+    return tuple(reader.read_bits(SENDER_CHECK_BITS) for _ in range(reader.read_unsigned(3)))
+
+
 def _write_turn_usage(writer: BitWriter, usage: TurnUsage) -> None:
     writer.write_unsigned(len(usage.claims) - 1, 2)
     for index, (address, colour) in enumerate(usage.claims):
         if index:
             writer.write_unsigned(address, 5)
         writer.write_unsigned(colour, 3)
-    writer.write_unsigned(len(usage.sender_checks), 3)
-    for check in usage.sender_checks:
-        writer.write_bits(check, SENDER_CHECK_BITS)
+    _write_checks(writer, usage.sender_checks)
     writer.write_flag(usage.is_resigning)
 
 
@@ -188,8 +202,7 @@ def _read_turn_usage(reader: BitReader, origin: FrameOrigin) -> TurnUsage:
         )
         for index in range(reader.read_unsigned(2) + 1)
     )
-    checks = tuple(reader.read_bits(SENDER_CHECK_BITS) for _ in range(reader.read_unsigned(3)))
-    return TurnUsage(claims, checks, reader.read_flag())
+    return TurnUsage(claims, _read_checks(reader), reader.read_flag())
 
 
 @share_results(64)
@@ -208,16 +221,20 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
         elif item_type is Reservation:
             address = reader.read_bits(ADDRESS_BITS) if origin.is_turn else origin.sender
             items.append(Reservation(address))
-        elif item_type in (Congestion, PeerMarker, CallMarker):
+        elif item_type is PeerMarker:
+            items.append(PeerMarker(reader.read_bits(ADDRESS_BITS) if reader.read_flag() else None))
+        elif item_type in (Congestion, CallMarker, WeakReaderMarker):
             items.append(item_type())
         elif item_type is Confirmations:
             items.append(read_confirmations(reader, origin))
         elif item_type is JointConfirmations:
             items.append(read_joint_confirmations(reader, origin.sender))
-        elif item_type is Summary:
-            items.append(read_summary(reader, origin))
+        elif item_type in (Summary, CountedSummary):
+            items.append(read_summary(reader, origin, item_type is CountedSummary))
         elif item_type is Filter:
             items.append(read_filter(reader, origin))
+        elif item_type is LinkChecks:
+            items.append(LinkChecks(_read_checks(reader)))
         elif item_type is MissingMessages:
             items.append(read_request(reader))
         elif item_type is LivenessSet:
@@ -262,7 +279,9 @@ class FrameBody:
 
     def _encode_item(self, item: Item, max_size_bits: int) -> tuple[BitWriter, type, int]:
         writer, origin, telemetry_bits = BitWriter(), self.origin, 0
-        item_type = type(item.content if isinstance(item, Update) else item)
+        item_type: type = type(item.content if isinstance(item, Update) else item)
+        if isinstance(item, Summary) and item.counts:
+            item_type = CountedSummary
         previous = self.items[-1] if self.items else None
         for record in item.attachments if isinstance(item, Update) else ():
             attachment = Update(record, DISTANT_PAST_US)
@@ -280,6 +299,9 @@ class FrameBody:
                 writer.write_unsigned(item.predecessor_count)
             case Reservation() if origin.is_turn:
                 writer.write_bits(item.address, ADDRESS_BITS)
+            case PeerMarker():
+                if writer.write_flag(item.responder is not None):
+                    writer.write_bits(item.responder or 0, ADDRESS_BITS)
             case Confirmations():
                 write_confirmations(writer, item, origin)
             case JointConfirmations():
@@ -294,6 +316,8 @@ class FrameBody:
                 write_liveness_set(writer, item, origin)
             case Route():
                 _write_route(writer, item, origin)
+            case LinkChecks():
+                _write_checks(writer, item.checks)
             case TurnUsage():
                 _write_turn_usage(writer, item)
         return writer, item_type, telemetry_bits
