@@ -147,6 +147,13 @@ def test_reader_requests_nothing_after_an_absence_in_which_nothing_was_sent(
     assert reader.take_requests() == []
 
 
+def test_missing_cell_after_a_start_of_the_mesh_causes_no_request_for_mail(cho, relay, reader):
+    relay.merge_records(cho.write_status("on the ridge"))
+    reader.stack.timeline.advance(600)
+    reader.receive_summary(relay, CELLS_TOPIC)
+    assert [each.topic for each in reader.take_requests()] == [CELLS_TOPIC]
+
+
 def test_reader_requests_every_hole_of_a_chain_at_once(ana, reader):
     *direct, last = (ana.send_message(each, "text") for each in ("cho", "cho", "cho", "#all"))
     reader.merge_records(direct[1], last)

@@ -1,14 +1,14 @@
 """When a node has heard no repeater, and whether it is among many of them.
 
 A radio that returns would wait minutes for a summary of each of its topics. But it knows which keys
-it has missed. It requests them only after a summary has shown that it lacks a record of that time,
-because all radios return together when the repeaters do.
+it has missed. It requests them only after a summary has shown that it lacks mail of that time,
+because all radios return together when the mesh starts.
 """
 
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
 from cellmesh.protocol.context import SECOND_US
-from cellmesh.protocol.core.clock import MeshClock
+from cellmesh.protocol.core.clock import MIN_CLOCK_US, MeshClock
 from cellmesh.protocol.sync.differences import Difference, KeyRange
 from cellmesh.protocol.sync.index import choose_bound
 from cellmesh.protocol.wire.frames import SUBSECOND_KEY_BITS
@@ -36,6 +36,7 @@ class Absences:
             )
             # Records that were on their way when the absence began are missing too.
             start = choose_bound(first - 4 * spread, first - 2 * spread)
+            start *= since_us > MIN_CLOCK_US  # An empty disk. This bound has the shortest code.
             self._missed_range, self.ended_us = (start, choose_bound(last - spread, last)), now_us
 
     def note_repeater_count(self, count: int, now_us: int) -> None:

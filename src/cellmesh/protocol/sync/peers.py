@@ -13,11 +13,11 @@ from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
-from cellmesh.protocol.core.records import Key, Record
+from cellmesh.protocol.core.records import Key, Message, Record
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.framing import Frame
 from cellmesh.protocol.sync.peer_evidence import PeerEvidence
-from cellmesh.protocol.sync.relay import create_update
+from cellmesh.protocol.sync.relay import create_update, list_linked_headers
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Filter, LivenessSet, PeerMarker, Update
@@ -72,8 +72,8 @@ class PeerRepair:
         assert isinstance(marker, PeerMarker)
         self._note_peer(sender, margin_db, now_us)
         next_slot = self._find_peer_slot(frame.slot + 1, 1)  # This one, a round later.
-        if self._request_slot is not None and self._request_slot <= next_slot:
-            self._request_slot = self._draw_request_slot(next_slot + 1)  # An answer may take it.
+        if self._request_slot == next_slot:  # An answer may take it.
+            self._request_slot = self._find_peer_slot(next_slot + 1, self._context.rng.randrange(2))
         if self._request_count > 1 and not isinstance(frame.items[-1], Update):
             self._retry_us = max(self._retry_us, now_us + self._timeout_us)  # All may lack it.
         is_named = marker.responder == self._context.address
@@ -89,6 +89,8 @@ class PeerRepair:
         if not (is_named or marker.responder is None):
             answers = answers if len(answers) <= MAX_UNNAMED_RECORD_COUNT else []
             next_slot = self._find_peer_slot(next_slot + 1)
+        for message in [each for each in answers if isinstance(each, Message)]:
+            answers += list_linked_headers(self._state.store, message)
         if (answers and is_named) or (not had_answers and (answers or self._has_answers())):
             self._queue_answers(answers, is_named, next_slot, now_us)
 

@@ -26,6 +26,7 @@ from cellmesh.protocol.core.records import (
     is_urgent,
 )
 from cellmesh.protocol.core.roster import MAX_SWITCH_DELAY_US
+from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.acknowledgements import PendingAcknowledgements
 from cellmesh.protocol.sync.bulletins import BulletinBudget, is_bulletin, is_signed, list_offsets
@@ -478,28 +479,19 @@ class Relay:
     def _add_headers(
         self, body: FrameBody, message: Message, purpose: Purpose | None, reserved_bits: int
     ) -> None:
-        """A channel's readers wait to learn that the direct messages before it are for others."""
-        if message.body is None or is_direct(message.recipient):
-            return
         if not (purpose or self.queue.has_parallel_paths()):
             return
-        ring, rng = self._state.store.rings[message.owner], self._context.rng
-        link = next(iter(message.links), None)
-        for _ in range(MAX_HEADER_COUNT):
+        rng = self._context.rng
+        for header in list_linked_headers(self._state.store, message):
             # A reader hears a pushed message several times, and mostly lacks only the last header.
             if not (purpose or message.is_urgent) and rng.random() > PUSHED_HEADER_SHARE:
                 return
-            if link not in ring or ring[link].recipient == message.recipient:
-                return
-            header = ring[link]._replace(body=None)
             is_present = any(
                 isinstance(each, Update) and each.content[:3] == header.key for each in body.items
             )
             update = create_update(self._state, header)
             if is_present or not body.add_item(update, purpose, reserved_bits):
                 return
-            previous = (header.session_id, header.number - 1)
-            link = previous if header.skip_count else next(iter(header.links), None)
 
     def _attach_identity(self, body: FrameBody, update: Update) -> tuple[Update, ...]:
         """A reader shows an urgent message at once, under a placeholder if it lacks the name."""
@@ -542,6 +534,21 @@ class Relay:
             ):
                 item.offset = (fragment.offset + len(fragment.data)) % fragment.size_bytes
                 self.queue.note_send(item, len(fragment.data) / fragment.size_bytes)
+
+
+def list_linked_headers(store: RecordStore, message: Message) -> list[Message]:
+    """A channel's readers wait to learn that the messages before it are for others."""
+    if message.body is None or is_direct(message.recipient):
+        return []
+    ring, link = store.rings[message.owner], next(iter(message.links), None)
+    headers: list[Message] = []
+    while link in ring and ring[link].recipient != message.recipient:
+        headers.append(header := ring[link]._replace(body=None))
+        previous = (header.session_id, header.number - 1)
+        link = previous if header.skip_count else next(iter(header.links), None)
+        if len(headers) == MAX_HEADER_COUNT:
+            break
+    return headers
 
 
 def create_update(state: NodeState, record: Record) -> Update:

@@ -404,13 +404,15 @@ class Repair:
         self.need_count += topic >= 0 and bool(found) and not known
         merged = merge_differences(self.index, topic, known, found, matches)
         self._set_differences(topic, 0, NEVER_US, merged, now_us)
-        if (missed := self.absences.take_missed_range(found, now_us)) is None:
+        if topic < 0 or (missed := self.absences.take_missed_range(found, now_us)) is None:
             return
         self.need_count += 1
         for each in (*self._own_topics, CELLS_TOPIC):
             digest = compute_digest(self.index.list_entries(each, *missed))
-            # It may lack nothing there, so it has one request less, and no count resolves it.
-            difference = Difference(*missed, digest, request_count=1, expected_count=NEVER_US)
+            # It may lack nothing there, so it ends sooner. No count resolves it.
+            difference = Difference(
+                *missed, digest, request_count=1, expected_count=NEVER_US, match_count=1
+            )
             differences = [difference, *self._differences.get(each, [])]
             self._set_differences(each, 0, NEVER_US, differences, now_us)
 
@@ -539,6 +541,7 @@ class Repair:
                 item = Filter(topic, start, end, 0, 0)
                 entries = self._list_filter_entries(topic, start, end, now_us)
                 if len(entries) < MIN_SPLIT_COUNT or (body.items and not self.is_relay):
+                    needs_window |= is_mail and not (body.items or self.is_relay)  # A long topic.
                     break
                 if self.is_relay:
                     self.summarizer.request_split(topic, start, end)
