@@ -9,14 +9,12 @@ from cellmesh.scenario.generator import GeneratorSettings, Shape, generate_scena
 from cellmesh.scenario.model import RadioConfig
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
-from tests.support.open_bugs import check_limit, expect_miss
 
 # A held message also stalls if it waits for a stalled predecessor.
 STALLS = {ViolationKind.MESSAGE_STALLED, ViolationKind.HELD_MESSAGE_WITHHELD}
 
 
 @pytest.mark.slow
-@expect_miss("journal/limited-airtime.md")
 def test_limited_canyon_delivers_most_messages(tmp_path):
     scenario = generate_scenario(
         GeneratorSettings(100, Shape.CANYON, hop_count=14, seed=2, duration_s=5400)
@@ -25,4 +23,4 @@ def test_limited_canyon_delivers_most_messages(tmp_path):
     result = Simulation(RunSetup(replace(scenario, settings=settings)), tmp_path).finish()
     assert {each.kind for each in result.violations} <= STALLS
     assert result.summary["false_gone_count"] == 0
-    check_limit([1 - result.summary["intended_delivery_ratio"]], 0.15, 0.75)
+    assert result.summary["intended_delivery_ratio"] >= 0.85

@@ -12,7 +12,7 @@ from cellmesh.scenario.model import Link, Node, NodeKind, RadioConfig, Scenario,
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from tests.support.inbox import read_texts
-from tests.support.open_bugs import check_limit, expect_miss, measure_wait_s
+from tests.support.open_bugs import measure_wait_s
 
 RADIO_COUNT = 4
 
@@ -77,9 +77,8 @@ def iterate_message_delays_s(seed):
         yield measure_wait_s(mesh, lambda text=text: text in read_texts(mesh, "desk"), 500)
 
 
-@expect_miss("journal/bug-call-starved-under-duty-limit.md")
 def test_call_leaves_airtime_for_the_next_urgent_message():
     delays_s = [each for seed in range(1, 7) for each in iterate_message_delays_s(seed)]
     assert None not in delays_s
-    assert statistics.median(delays_s) <= 120, delays_s
-    check_limit(delays_s, 60, 500)
+    assert statistics.median(delays_s) <= 15, delays_s
+    assert max(delays_s) <= 60, delays_s

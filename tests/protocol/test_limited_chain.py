@@ -4,22 +4,18 @@ import math
 import random
 from itertools import combinations
 
-import numpy as np
 import pytest
 
 from cellmesh.protocol.access.backbone import Backbone
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.interface import OwnerState
-from cellmesh.protocol.sync.liveness import Liveness
-from cellmesh.protocol.sync.renewals import Renewals
-from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
+from cellmesh.protocol.sync.limited.renewals import Renewals, list_steps
+from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, FrameOrigin, LivenessSet
 from cellmesh.scenario.model import Link, Message, Node, NodeKind, RadioConfig, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from tests.support.frame_loss import drop_frames
 from tests.support.open_bugs import (
-    check_limit,
-    expect_miss,
     finish_without_violation,
 )
 
@@ -50,19 +46,20 @@ def test_no_repeater_of_a_limited_chain_is_reported_gone():
 def test_renewal_is_repeated_until_a_peer_sends_its_evidence(is_acknowledged, expected_count):
     renewals, sent_count = Renewals(lap_us=2, rng=random.Random(1)), 0
     renewals.peers = {1}
-    renewals.note_sent_set(np.array([10, 10]), 11, 0)
-    renewals.note_heard_set(1, LivenessSet(10, range(2), ()))
-    steps = np.array([16, 10])
+    origin = FrameOrigin(1, 0, 11 * LIVENESS_STEP_US, True)
+    renewals.note_sent_steps(list_steps([LivenessSet(10, range(2), ())]), 11, 0)
+    renewals.note_repeater_steps(origin, list_steps([LivenessSet(10, range(2), ())]))
+    steps = list_steps([LivenessSet(21, range(2), ((1, 11),))])
     for now_us in range(100, 120):
-        if renewals.is_due(steps, 17, now_us):
-            renewals.note_sent_set(steps, 17, now_us)
+        if renewals.is_due(steps[:2], 22, now_us):
+            renewals.note_sent_steps(steps, 22, now_us)
             sent_count += 1
         elif is_acknowledged:
-            renewals.note_heard_set(1, LivenessSet(16, range(2), ()))
+            renewals.note_repeater_steps(origin, steps)
     assert sent_count == expected_count
 
 
-def test_limited_turns_date_their_sender_to_the_last_minute(monkeypatch):
+def test_limited_turns_of_a_small_mesh_date_their_sender_to_the_minute(monkeypatch):
     mesh, ages_steps = start_chain(5), set()
     mesh.advance(900)
 
@@ -73,15 +70,11 @@ def test_limited_turns_date_their_sender_to_the_last_minute(monkeypatch):
 
     drop_frames(monkeypatch, record_age)
     mesh.advance(1200)
-    assert ages_steps == {1}
+    assert ages_steps == {0}
 
 
-def test_hidden_repeaters_with_one_colour_do_not_collide_in_most_turns(monkeypatch):
-    """Both ends get the same colour and the same balance, and every turn takes the same airtime."""
-    monkeypatch.setattr(
-        "cellmesh.protocol.access.turns.TurnScheduler._plan_lap",
-        lambda scheduler, *_: {4 * (scheduler._context.address % 2)},
-    )
+def test_hidden_repeaters_with_equal_balances_do_not_collide_in_most_turns():
+    """Both ends get the same balance, and every turn takes the same airtime."""
     mesh = start_chain(3)
     mesh.advance(600)
     budgets = [mesh.get_node(end)._gossip._budget for end in (0, 2)]
@@ -92,27 +85,11 @@ def test_hidden_repeaters_with_one_colour_do_not_collide_in_most_turns(monkeypat
         turn_us = mesh.get_node(end)._gossip.grid.airtimes_us[SlotKind.TURN]
         budget.spend_airtime = lambda now_us, _, spend=spend_airtime, us=turn_us: spend(now_us, us)
     frames = mesh.capture_frames()
-    mesh.advance(3000)
+    mesh.advance(4500)
     starts_us = [[frame.start_us for frame in frames if frame.sender == end] for end in (0, 2)]
     collision_count = sum(abs(a - b) < turn_us for a in starts_us[0] for b in starts_us[1])
     assert len(starts_us[0]) >= 20
     assert collision_count < len(starts_us[0]) / 2
-
-
-def test_turn_that_yields_to_a_message_still_allows_an_urgent_set(ridge, monkeypatch):
-    monkeypatch.setattr(ridge.grid, "are_turns_limited", True)
-    liveness = Liveness(ridge.context, ridge.state)
-
-    def create_turn(now_us):
-        ridge.state.note_alive(range(3), now_us, now_us)
-        return ridge.create_body(now_us=now_us)
-
-    liveness.add_set(create_turn(now_us := 20 * LIVENESS_STEP_US), now_us)
-    body = create_turn(now_us := 22 * LIVENESS_STEP_US)
-    liveness.add_set(body, now_us, body.free_bits)
-    body = create_turn(now_us := 31 * LIVENESS_STEP_US)
-    assert liveness.is_renewal_due(now_us)
-    assert liveness.add_exact_set(body, 0, now_us)
 
 
 def test_radio_that_misses_every_turn_gets_evidence_from_a_neighbour(monkeypatch):
@@ -170,6 +147,5 @@ def test_long_messages_cross_eight_limited_repeaters(tmp_path, seed):
 
 
 @pytest.mark.slow
-@expect_miss("journal/limited-airtime.md")
 def test_long_messages_cross_eight_limited_repeaters_in_five_minutes(tmp_path):
-    check_limit([run_line_of_eight(tmp_path, 1)["message_delay_s"]["p50"]], 300, 900)
+    assert run_line_of_eight(tmp_path, 1)["message_delay_s"]["p50"] <= 300

@@ -118,6 +118,15 @@ class ItemGenerator:
     def _draw_weak_reader_marker(self):
         return frames.WeakReaderMarker()
 
+    def _draw_turn_report(self):
+        ages = {1 + each for each in self._draw_tuple(self._draw_integer)}
+        phase = self._rng.choice(list(frames.Phase))
+        is_late = phase is frames.Phase.DOWN and self._rng.random() < 0.5
+        tree_fields = self._draw_integer(), self._rng.random() < 0.5
+        return frames.TurnReport(
+            self._draw_integer(), tuple(sorted(ages)), phase, is_late, *tree_fields
+        )
+
     def _draw_congestion(self):
         return frames.Congestion()
 

@@ -9,6 +9,7 @@ from cellmesh.protocol.interface import BootContext, ConfirmationView, OwnerView
 from cellmesh.protocol.places import PlaceValue, pack_place
 from cellmesh.protocol.roster_interface import RosterChange, RosterEntry, RosterView
 from cellmesh.protocol.sync.engine import Gossip
+from cellmesh.protocol.sync.limited.engine import LimitedGossip
 from cellmesh.protocol.values import (
     MAX_DISPLAY_NAME_SIZE_BYTES,
     MAX_EMERGENCY_SIZE_BYTES,
@@ -36,12 +37,12 @@ class CellNode:
         grid = get_slot_grid(self._context.network)
         self._state = NodeState(self._context, bodies, grid.catch_up_us, grid.gap_timeout_us)
         self._clock = self._state.clock
-        self._gossip = Gossip(self._context, self._state)
+        is_limited = get_slot_grid(self._context.network).are_turns_limited
+        self._gossip = (LimitedGossip if is_limited else Gossip)(self._context, self._state)
         self._now_us = 0
         self._shutdown_deadline_us = NEVER_US
         self.rejected_frame_count = 0
-        # Turns are planned a lap ahead and filled when they start, so this delays no relaying.
-        self.reaction_delay_us = self._gossip.grid.round_us // 2
+        self.reaction_delay_us = self._gossip.reaction_delay_us
         self.next_deadline_us = self._plan_timer(0)
 
     def take_effects(self) -> Effects | None:

@@ -19,6 +19,9 @@ RECRUIT_COST = 20  # For a parent that does not relay yet: a repeater at 3 dB is
 BYPASS_COST = 30  # For a radio as the parent of a repeater: only a link of 1 dB is worse.
 ONE_WAY_COST = 6  # For each dB below 0, without echoes: from -4 dB, a radio at 5 dB is better.
 HYSTERESIS_COST = 3  # The cost of an error of 1 dB in a margin of 6 dB.
+# Under a duty cycle limit, routes are minutes old, and a new parent disturbs the next sweeps.
+LIMITED_HYSTERESIS_COST = 5
+LOOP_COST = 200  # For a neighbour whose old route may lead through this repeater.
 MAX_COST = 1000  # Ends a count to infinity, and allows 100 hops between radios.
 ROOT_TIMEOUT_LAPS = 12  # A neighbour timeout, and half as long again to find another parent.
 ROOT_SPREAD_LAPS = 6  # A new root crosses a mesh of repeaters in this time.
@@ -30,7 +33,7 @@ INTERFERENCE_DECAY = 0.98  # In each review. It halves in two leases.
 FULL_POWER_MARGIN_DB = 22  # Half of any further margin is given up,
 MAX_BACKOFF_DB = 12  # up to this.
 RENEWAL_MARGIN_DB = 4  # Fading of 3 dB loses a tenth of the frames, so few retries are needless.
-BOOT_LAPS = 5  # An empty bucket has paid for two short turns and a whole one by then.
+BOOT_LAPS = 2  # An empty bucket has paid for four short turns by then.
 LEASE_LAPS = 12  # Until a recruited radio announces its resignation: one root timeout.
 BACKLOG_LEASE_LAPS = 3  # The same for a radio that relays only for its own backlog.
 RESIGNATION_LAPS = 6  # Until it then stops: two cycles, in which a child has two tokens.
@@ -142,13 +145,16 @@ class Backbone:
         lease_us = (LEASE_LAPS + RESIGNATION_LAPS) * self._grid.turn_interval_us
         return not self._context.is_repeater and now_us < self._named_us + lease_us
 
+    def has_child(self, now_us: int, lap_count: int = LEASE_LAPS + RESIGNATION_LAPS) -> bool:
+        return now_us < self._child_us + lap_count * self._grid.turn_interval_us
+
     def is_leaf(self, now_us: int, lap_count: int = LEASE_LAPS + RESIGNATION_LAPS) -> bool:
         """Return whether this radio's parent is a repeater, and it has had no child for so long."""
         return (
             not self._context.is_repeater
             and self.route is not None
             and self.route.parent in self._grid.initial_colours
-            and now_us >= self._child_us + lap_count * self._grid.turn_interval_us
+            and not self.has_child(now_us, lap_count)
         )
 
     def renew_lease(self, now_us: int) -> None:
@@ -327,16 +333,23 @@ class Backbone:
         if address not in self._grid.repeaters:
             cost += RADIO_COST
             score += RADIO_COST + BYPASS_COST * context.is_repeater
-        elif context.is_repeater and not neighbour.is_one_way():
+        elif context.is_repeater and not (neighbour.is_one_way() or self._grid.are_turns_limited):
             cost = route.cost + HOP_COST  # A constant, so that fading does not move the radios.
         if cost > MAX_COST:
             return None
         score -= HYSTERESIS_COST * (neighbour is self.get_parent())
+        if self._grid.are_turns_limited and context.is_repeater:
+            score += self._compute_change_cost(route) * (neighbour is not self.get_parent())
         is_silent = neighbour.turn_us < now_us - SILENT_PARENT_LAPS * self._grid.turn_interval_us
         if not self._is_relaying(neighbour, now_us) or (is_silent and not self.is_relay):
             score += RECRUIT_COST
         power_dbm = context.provisioning.max_tx_power_dbm
         return route.root_rank, score, Route(route.root_rank, tick, cost, address, power_dbm)
+
+    def _compute_change_cost(self, route: Route) -> int:
+        own = self._advertised_route
+        may_loop = own is not None and own.root_rank == route.root_rank and route.cost >= own.cost
+        return LIMITED_HYSTERESIS_COST + LOOP_COST * may_loop
 
     def _is_root_spreading(self, root_rank: int, now_us: int) -> bool:
         """Return whether the repeaters in range are likely to learn of that root by themselves.

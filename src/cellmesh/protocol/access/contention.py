@@ -76,8 +76,6 @@ class WindowBackoff:
         round_number = self._grid.count_slots(SlotKind.WINDOW, slot)
         if is_fresh or self.has_grant(slot):
             return 1.0
-        if self._grid.are_turns_limited and self._is_retry_early(round_number):
-            return 0.0
         is_reserved = round_number < self._granted_round + GRANT_ROUNDS
         probability = self._compute_retry_probability(slot)
         if is_spaced:
@@ -127,12 +125,6 @@ class WindowBackoff:
 
     def reset_probability(self) -> None:
         self._probability, self.attempt_count, self._repeat_count = 1.0, 0, 0
-
-    def _is_retry_early(self, round_number: int) -> bool:
-        """An echo may wait for a relay's airtime, so the intervals double up to that of turns."""
-        max_count = self._grid.turn_interval_us // self._grid.round_us
-        round_count = min(2 ** min(self._repeat_count, max_count) - 1, max_count)
-        return round_number < self._attempt_round + round_count
 
     def _get_granted_share(self, slot: int) -> float:
         first_round = self._grid.count_slots(SlotKind.WINDOW, slot) - BACKLOG_ROUNDS

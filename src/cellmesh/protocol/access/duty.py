@@ -13,17 +13,21 @@ HOUR_US = 3600 * SECOND_US
 BURST_SHARE = 0.15  # Of an hour's allowance. The rest accrues evenly.
 NOTICE_COUNT = 2  # Reports whose airtime is kept for the notice of a shutdown.
 MIN_CAPACITY_TURNS = 3  # The bucket must hold the longest frame beside the reserves.
+MAX_RANGE_TURNS = 4  # Of the balance over which the priorities spread.
 MAX_RENEWAL_INTERVAL_US = 500 * SECOND_US  # Older evidence times out in a short loss of contact.
 BALANCE_KEY = "airtime"
 
 
 class Priority(Enum):
-    """The airtime, in turns, that a limited relay's frame leaves. A renewal may use all of it."""
+    """The share of the bucket's range that a limited node's frame must leave."""
 
-    CALL = 0
-    MAIL = 0.5
-    ROUTINE = 2.4
-    SPARE = 2.5
+    CALL = 0  # A call for help, and evidence.
+    LOCAL = 0.1  # Mail, at a node that takes part in no sweep of repeaters.
+    TRANSIT = 0.25  # Mail, in a turn that is sent anyway or is overdue.
+    CELL = 0.35  # Other cells, in such a turn.
+    MAIL = 0.55  # A frame for mail alone, and a retry.
+    ROUTINE = 0.8  # Rows.
+    SPARE = 0.9  # Further reports.
 
 
 def compute_min_duty_cycle(network: Network) -> float:
@@ -67,12 +71,14 @@ class AirtimeBudget:
         if context.radio.max_duty_cycle < 1:  # A legal limit also holds across a lost disk.
             self._balance_us = 0
         self._updated_us = 0
-        self._turn_airtime_us = grid.airtimes_us[SlotKind.TURN]
         self._initial_us = self._balance_us
         self._frame_balance_us = grid.airtimes_us[SlotKind.TURN] + self.notice_reserve_us
         spare_us = max(0, self._capacity_us - self._frame_balance_us)
-        max_jitter_us = min(grid.airtimes_us[SlotKind.TURN], spare_us) // 2
+        max_jitter_us = min(grid.airtimes_us[SlotKind.TURN] // 2, spare_us // 6)
         self._max_jitter_us = max_jitter_us if grid.are_turns_limited else 0
+        self._range_us = min(spare_us, MAX_RANGE_TURNS * grid.airtimes_us[SlotKind.TURN])
+        self.saved_us = 0  # For a long frame, from all priorities but `CALL`.
+        self.is_ending = False  # Then the reserve for the notice is available.
         self.turn_jitter_us = 0  # The airtime that a relay saves in addition before its next turn.
         # Then the record has no margin for unsynced frames, so the next frame needs a sync.
         self.is_record_exact = (
@@ -85,16 +91,21 @@ class AirtimeBudget:
         self._balance_us, self._updated_us, self._initial_us = balance_us, now_us, 0
 
     def draw_turn_jitter(self) -> None:
-        """Limited relays have one period, so two that share a colour would collide in each turn."""
+        """Limited relays have one period, so two hidden ones would collide in each turn."""
         if self._max_jitter_us:
             self.turn_jitter_us = round(self._context.rng.random() * self._max_jitter_us)
 
     def get_balance_us(self, now_us: int) -> float:
         return min(self._capacity_us, self._balance_us + (now_us - self._updated_us) * self._rate)
 
-    def add_reserve(self, balance_us: int, priority: Priority) -> int:
-        """Return `balance_us` plus the reserve for higher priorities, up to the capacity."""
-        return int(min(balance_us + priority.value * self._turn_airtime_us, self._capacity_us))
+    def get_available_us(self, priority: Priority, now_us: int) -> int:
+        reserve_us = 0 if self.is_ending else self.notice_reserve_us
+        if priority is not Priority.CALL:
+            reserve_us += max(round(priority.value * self._range_us), self.saved_us)
+        return int(self.get_balance_us(now_us) - reserve_us)
+
+    def can_afford(self, airtime_us: int, priority: Priority, now_us: int) -> bool:
+        return airtime_us <= self.get_available_us(priority, now_us)
 
     def has_surplus(self, now_us: int) -> bool:
         """Return whether there is airtime for repeats, beside a reserve of half the capacity."""

@@ -30,6 +30,10 @@ OWNER_SIZE_BYTES = 0.116  # or for each on the roster, since messages grow with 
 # Turn counts and sizes for a mesh whose cycle is too long for promise 4 only with the usual turns.
 SHORT_TURNS = ((2, 110), (2, 88))
 MAX_FRESH_CYCLE_US = 29_000_000  # Two cycles, for one lost report, then fit into 60 s.
+# Under a duty cycle limit, windows and turns have this size if the limit pays for one in that time.
+LIMITED_SIZE_BYTES = 180
+MAX_TURN_ACCRUAL_US = 154_000_000  # The bucket then holds three and a half.
+LIMITED_TURN_COUNT = 4
 # Independent relays capture different reports from one slot. Two relays capture only one.
 LANES_PER_RELAY = 0.2
 MAX_LANE_COUNT = 9.0
@@ -87,8 +91,13 @@ class SlotGrid:
                 break
         # The time between a relay's turns, which a legal duty cycle limit can extend beyond a lap.
         limited_us = round(self.airtimes_us[SlotKind.TURN] / radio.max_duty_cycle)
-        self.turn_interval_us = max(self.lap_us, limited_us)
         self.are_turns_limited = limited_us > self.lap_us
+        if self.are_turns_limited:  # The channel is idle, and each further frame costs a preamble.
+            size_bytes = radio.get_max_size_bytes(round(radio.max_duty_cycle * MAX_TURN_ACCRUAL_US))
+            size_bytes = max(min(size_bytes, LIMITED_SIZE_BYTES), self.sizes_bytes[SlotKind.TURN])
+            self._lay_out_round(radio, LIMITED_TURN_COUNT, size_bytes, size_bytes)
+            limited_us = round(self.airtimes_us[SlotKind.TURN] / radio.max_duty_cycle)
+        self.turn_interval_us = max(self.lap_us, limited_us)
         # Then few radios hold a record that the relays lack, and the windows are mostly idle.
         self.is_small = self.lane_count < 2 and not self.are_turns_limited
         # In this time, a node in contact gets evidence of each running owner.
@@ -98,10 +107,16 @@ class SlotGrid:
         gap_timeout_us = GAP_TIMEOUT_LAPS * self.turn_interval_us + CATCH_UP_CYCLES * self.cycle_us
         self.gap_timeout_us = min(gap_timeout_us, GONE_TIMEOUT_US)
 
-    def _lay_out_round(self, radio: RadioSettings, turn_count: int, turn_size_bytes: int) -> None:
+    def _lay_out_round(
+        self,
+        radio: RadioSettings,
+        turn_count: int,
+        turn_size_bytes: int,
+        window_size_bytes: int = WINDOW_SIZE_BYTES,
+    ) -> None:
         self.airtimes_us = airtimes_us = {
             SlotKind.REPORT: radio.airtime_us[REPORT_SIZE_BYTES],
-            SlotKind.WINDOW: radio.airtime_us[WINDOW_SIZE_BYTES],
+            SlotKind.WINDOW: radio.airtime_us[window_size_bytes],
             SlotKind.TURN: radio.airtime_us[turn_size_bytes],
         }
         self.sizes_bytes = {kind: radio.get_max_size_bytes(airtimes_us[kind]) for kind in SlotKind}

@@ -36,6 +36,7 @@ from cellmesh.protocol.wire.frames import (
     Route,
     Rows,
     Summary,
+    TurnReport,
     TurnUsage,
     Update,
     WeakReaderMarker,
@@ -104,7 +105,7 @@ class FrameDispatcher:
             elif isinstance(item, WeakReaderMarker):
                 if self.relay is not None:
                     self.relay.note_weak_reader(frame.origin.sender, now_us)
-            elif not isinstance(item, Congestion | PeerMarker | CallMarker):
+            elif not isinstance(item, Congestion | PeerMarker | CallMarker | TurnReport):
                 self._receive_beacon_item(item, frame, margin_db, now_us)
         if frame.origin.is_turn and self.relay is not None:
             self.relay.note_heard_turn(frame, reception.exposure)
@@ -196,8 +197,6 @@ class FrameDispatcher:
             if self.relay is not None:
                 self.relay.rows.note_rows(rows, (), 0, now_us)
         self._liveness.merge_set(item, now_us)
-        if self._grid.are_turns_limited:
-            self._liveness.note_limited_set(frame.origin, item, now_us)
         if frame.origin.is_turn:
             if not (is_local := self._is_local_turn(frame.origin.sender)):
                 uplink.voucher.note_set(item)

@@ -5,7 +5,7 @@ from enum import Enum, auto
 from cellmesh.protocol.access.backbone import Backbone
 from cellmesh.protocol.access.borrowing import TurnBorrower
 from cellmesh.protocol.access.discovery import GroupDiscovery
-from cellmesh.protocol.access.duty import AirtimeBudget, Priority
+from cellmesh.protocol.access.duty import AirtimeBudget
 from cellmesh.protocol.access.neighbours import Neighbours
 from cellmesh.protocol.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT, TurnScheduler
@@ -17,7 +17,7 @@ from cellmesh.protocol.sync.announcements import KeyAnnouncer
 from cellmesh.protocol.sync.bulletins import BulletinUplink
 from cellmesh.protocol.sync.dispatch import ABSENCE_LAPS, FrameDispatcher
 from cellmesh.protocol.sync.fragments import Fragmenter
-from cellmesh.protocol.sync.framing import Framer, OutgoingFrame
+from cellmesh.protocol.sync.framing import Frame, Framer, OutgoingFrame
 from cellmesh.protocol.sync.liveness import Liveness
 from cellmesh.protocol.sync.offers import SETTLE_ROUNDS, Offers
 from cellmesh.protocol.sync.peer_evidence import PeerEvidence
@@ -29,7 +29,6 @@ from cellmesh.protocol.sync.uplink import Uplink
 from cellmesh.protocol.sync.weak_readers import is_weak_reader
 from cellmesh.protocol.sync.window import BACKLOG_RECORD_COUNT, Window
 from cellmesh.protocol.wire.envelope import HIGH_SLOT_SIZE_BYTES
-from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     CallMarker,
     Congestion,
@@ -55,18 +54,21 @@ class Activity(Enum):
     CALL = auto()  # Urgent records or bulletins, outside this node's own slots.
     ADVERTISEMENT = auto()
     PEER_FRAME = auto()
-    RENEWAL = auto()  # A radio's exact liveness set, in a window.
     CLOCK_TURN = auto()  # An empty frame with the clock. It does not make its sender a relay.
 
     __hash__ = object.__hash__  # That of `Enum` is a Python function.
 
 
 class Gossip:
+    liveness_type, offers_type, relay_type, window_type = Liveness, Offers, Relay, Window
+
     def __init__(self, context: NodeContext, state: NodeState) -> None:
         self._context = context
         self._clock = clock = state.clock
         self._state = state
         self.grid = grid = get_slot_grid(context.network)
+        # Turns are planned a lap ahead and filled when they start, so this delays no relaying.
+        self.reaction_delay_us = grid.round_us // 2
         self._framer = Framer(context, grid, state)
         self._announcer = KeyAnnouncer(context, grid, state, self._framer)
         self._budget = AirtimeBudget(context)
@@ -74,9 +76,9 @@ class Gossip:
         self._backbone = Backbone(context, grid, clock, self._neighbours)
         self._turns = TurnScheduler(context, grid, self._neighbours, state.store)
         self._fragmenter = Fragmenter(context.network)
-        self._liveness = Liveness(context, state)
+        self._liveness = self.liveness_type(context, state)
         self._discovery = GroupDiscovery(context, grid, state.presence)
-        self._offers = Offers(context, grid)
+        self._offers = self.offers_type(context, grid)
         self._repair = Repair(
             context, grid, state, self._offers, lambda *offer: self._records.offer_record(*offer)
         )
@@ -84,7 +86,7 @@ class Gossip:
         self._peers = PeerRepair(context, grid, state, self._repair, evidence)
         self._bulletins = BulletinUplink(context, grid, state)
         self._borrower = TurnBorrower(context, grid)
-        self._window = Window(context, grid, state, self._fragmenter, self._offers)
+        self._window = self.window_type(context, grid, state, self._fragmenter, self._offers)
         self.uplink = Uplink(
             context, grid, state, self._framer, self._backbone, self._repair, self._window
         )
@@ -137,7 +139,7 @@ class Gossip:
             slots[Activity.REPORT] = self.uplink.find_report_slot(first_slot)
         if Activity.PEER_FRAME not in slots and (slot := self._peers.find_slot(first_slot, now_us)):
             slots[Activity.PEER_FRAME] = slot
-        if Activity.WINDOW not in slots and (slot := self.uplink.find_window(first_slot, now_us)):
+        if Activity.WINDOW not in slots and (slot := self._find_window(first_slot, now_us)):
             slots[Activity.WINDOW] = slot
         if (
             self.relay
@@ -146,13 +148,10 @@ class Gossip:
         ):
             slots[Activity.WINDOW] = grid.find_slot(SlotKind.WINDOW, first_slot)
         if self.relay is not None and Activity.TURN not in slots:
-            slots[Activity.TURN] = self._turns.find_turn(first_slot, now_us)
+            slots[Activity.TURN] = self._find_turn(first_slot, now_us)
         if Activity.BORROWED_TURN not in slots and self._may_borrow(now_us):
             slots[Activity.BORROWED_TURN] = grid.find_slot(SlotKind.TURN, first_slot)
-        if Activity.RENEWAL not in slots and self._needs_window_renewal(now_us):
-            slots[Activity.RENEWAL] = grid.find_slot(SlotKind.WINDOW, first_slot)
-        has_calls = self._window.calls.has_calls() or self._bulletins.has_records()
-        if has_calls and Activity.CALL not in slots:
+        if self._has_calls() and Activity.CALL not in slots:
             slots[Activity.CALL] = self._find_call_slot(first_slot)
         # On another clock, a relay's turns may always collide with its neighbours' turns.
         needs_reports = (
@@ -222,11 +221,23 @@ class Gossip:
                 and self._dispatcher.is_cut_off(now_us)
             ):
                 self._peers.evidence.note_return(now_us)
-            self._dispatcher.receive_items(frame, margin_db, now_us)
+            self._receive_items(frame, margin_db, now_us)
             if self._dispatcher.needs_review:
                 self._dispatcher.needs_review, self._review_us = False, now_us
         state.note_contact(sender, origin.session_id, request_us, now_us)
         return True
+
+    def _receive_items(self, frame: Frame, margin_db: float, now_us: int) -> None:
+        self._dispatcher.receive_items(frame, margin_db, now_us)
+
+    def _find_window(self, first_slot: int, now_us: int) -> int | None:
+        return self.uplink.find_window(first_slot, now_us)
+
+    def _find_turn(self, first_slot: int, now_us: int) -> int:
+        return self._turns.find_turn(first_slot, now_us)
+
+    def _has_calls(self) -> bool:
+        return self._window.calls.has_calls() or self._bulletins.has_records()
 
     def _request_key(self, now_us: int) -> None:
         requester, airtime_us = self._announcer.requester, self.grid.airtimes_us[SlotKind.REPORT]
@@ -271,8 +282,6 @@ class Gossip:
         self.uplink.review_evidence(now_us)
         self._backbone.choose_route(now_us)
         self._offers.relay_count = len(self._neighbours.list_relays(now_us))
-        if grid.are_turns_limited:
-            self._liveness.renewals.peers = self._backbone.list_renewal_peers(now_us)
         self._announcer.relay_count = self._offers.relay_count
         self.uplink.confirmations.relay_count = self._offers.relay_count
         margins_db = self._backbone.list_repeater_margins(now_us)
@@ -295,7 +304,7 @@ class Gossip:
         if not self._backbone.is_relay:
             self.relay, self._window.are_turns_lost = None, False
         elif self.relay is None:
-            self.relay = relay = Relay(
+            self.relay = relay = self.relay_type(
                 context, grid, state, self._repair, self._fragmenter, self._liveness, now_us
             )
             self._turns.start_relaying()
@@ -345,18 +354,9 @@ class Gossip:
                 is_advertisement = self._claim_advertisement(slot, row is not None, now_us)
         if self._state.has_lost_disk and not self._state.is_ended:
             self._budget.revoke_initial_balance(now_us)
-        if activity is Activity.RENEWAL:
-            frame = self._framer.create_frame(slot)
-            if not (self._needs_window_renewal(now_us) and self._add_renewal(frame, slot, now_us)):
-                return
-        elif self._budget.get_balance_us(now_us) < self._compute_min_balance_us(slot, now_us):
-            if activity is Activity.TURN and self.relay is not None and grid.are_turns_limited:
-                frame = self._build_liveness_turn(slot, now_us)
-        elif (
-            activity is Activity.TURN
-            and not (self.relay and self.relay.is_leaf)
-            and self._announcer.claim_turn(now_us)
-        ):
+        if not self._can_afford_slot(activity, slot, now_us):
+            return
+        if activity is Activity.TURN and self._claim_announcement(now_us):
             frame = self._announcer.build_turn(slot, now_us)
         elif is_advertisement:
             frame = self._build_advertisement(slot, now_us)
@@ -410,18 +410,18 @@ class Gossip:
             self._store_clock_us = now_us
         self._budget.spend_airtime(now_us, airtime_us[len(transmission.payload)])
 
+    def _can_afford_slot(self, activity: Activity, slot: int, now_us: int) -> bool:
+        return self._budget.get_balance_us(now_us) >= self._compute_min_balance_us(slot, now_us)
+
+    def _claim_announcement(self, now_us: int) -> bool:
+        return not (self.relay and self.relay.is_leaf) and self._announcer.claim_turn(now_us)
+
     def _compute_min_balance_us(self, slot: int, now_us: int) -> int:
         """A frame must leave airtime for the longer ones that carry messages, and for a stop."""
         airtimes_us, kind = self.grid.airtimes_us, self.grid.get_kind(slot)
         if self._state.is_ended:
             return airtimes_us[kind]
         balance_us = airtimes_us[kind] + self._budget.notice_reserve_us
-        if self.relay is not None:
-            balance_us += self._budget.turn_jitter_us
-            if self.grid.are_turns_limited:
-                return self._budget.add_reserve(
-                    balance_us, self._get_priority(self.relay, kind, now_us)
-                )
         # A radio's turns may reach no relay, so it can use one window between any two of them.
         has_free_window = kind is SlotKind.WINDOW and self._has_free_window
         if self.relay is not None and kind is not SlotKind.TURN and not has_free_window:
@@ -429,22 +429,6 @@ class Gossip:
         if kind is SlotKind.REPORT and self._window.has_due_records(False, now_us):
             return balance_us + airtimes_us[SlotKind.WINDOW]
         return balance_us
-
-    def _get_priority(self, relay: Relay, kind: SlotKind, now_us: int) -> Priority:
-        if kind is SlotKind.TURN:
-            if relay.queue.has_unsent_call():
-                return Priority.CALL
-            # Among radios alone, reports would starve a status. Else it would starve renewals.
-            includes_texts = not (self._context.is_repeater or self._backbone.hears_repeater)
-            has_mail = (
-                relay.queue.has_waiting_mail(includes_texts) or relay.queue.has_waiting_call()
-            )
-            return Priority.MAIL if has_mail else Priority.ROUTINE
-        if kind is SlotKind.WINDOW and (
-            self._window.has_due_records(True, now_us) or relay.queue.list_window_items(now_us)
-        ):
-            return Priority.MAIL
-        return Priority.ROUTINE if self._has_free_window else Priority.SPARE
 
     def _is_report_early(self, now_us: int) -> bool:
         """An echo takes a turn. Reports in every shorter cycle would use the backlog's reserve."""
@@ -518,18 +502,6 @@ class Gossip:
             and self.relay.has_backlog()
             and self._budget.has_reserve(now_us)
         )
-
-    def _needs_window_renewal(self, now_us: int) -> bool:
-        return (
-            self.grid.are_turns_limited
-            and self.relay is None
-            and self._liveness.is_window_due(now_us)
-        )
-
-    def _add_recent_sweep(self, body: FrameBody, reserved_bits: int) -> None:
-        """A radio misses many of the rare summaries, but one of its neighbours hears a filter."""
-        if self.grid.are_turns_limited and not self._context.is_repeater:
-            self._repair.add_sweep(body, reserved_bits, is_recent=True)
 
     def _find_call_slot(self, first_slot: int) -> int:
         grid = self.grid
@@ -608,12 +580,11 @@ class Gossip:
         )
         self._window.are_turns_lost = self._turns.are_turns_lost()
 
-    def _build_turn(self, relay: Relay, slot: int, now_us: int) -> OutgoingFrame:
+    def _build_turn(self, relay: Relay, slot: int, now_us: int) -> OutgoingFrame | None:
         backbone, turns = self._backbone, self._turns
         relay_count = len(self._neighbours.list_relays(now_us))
         probability = max(BEACON_RELAY_COUNT / (1 + relay_count), MIN_BEACON_PROBABILITY)
         turns.note_sent_turn(slot)
-        self._budget.draw_turn_jitter()
         self._update_peers(relay, now_us)
         is_resigning = backbone.needs_children(now_us)
         # Beside a backlog, one beacon in a lap is enough: a turn usage covers a whole lap.
@@ -648,7 +619,6 @@ class Gossip:
         may_repeat = self._budget.has_surplus(now_us) and backbone.get_parent() is not None
         relay.add_bulletins(body, now_us)
         self.uplink.confirmations.fill_turn(body, now_us)
-        self._add_recent_sweep(body, 0)
         own_row, self._own_row = self._own_row, None
         if own_row and relay.queue.has_backlog() and not relay.queue.has_parallel_paths():
             body.add_item(Rows((own_row,)))  # A repeater has no report, and answers fill its turns.
@@ -661,30 +631,3 @@ class Gossip:
         may_borrow &= not (turns.is_settling() and self._context.is_repeater)
         self._free_colours = turns.list_free_colours(now_us) if may_borrow else []
         return frame
-
-    def _build_liveness_turn(self, slot: int, now_us: int) -> OutgoingFrame | None:
-        """Return a short turn for evidence that cannot wait for the airtime of a whole one."""
-        if not self._liveness.is_renewal_due(now_us):
-            return None
-        backbone, framer = self._backbone, self._framer
-        route = backbone.get_advertisement(now_us) if backbone.needs_advertisement(now_us) else None
-        frame = framer.create_frame(slot, route is not None or framer.has_lagging_neighbour)
-        if route is not None:
-            frame.body.add_item(route)
-        if not self._add_renewal(frame, slot, now_us):
-            return None
-        if route is not None:
-            backbone.note_advertisement(True, now_us)
-        self._add_recent_sweep(frame.body, self._count_unaffordable_bits(slot, now_us))
-        self._turns.note_sent_turn(slot)
-        return frame
-
-    def _add_renewal(self, frame: OutgoingFrame, slot: int, now_us: int) -> bool:
-        reserved_bits = self._count_unaffordable_bits(slot, now_us)
-        return self._liveness.add_exact_set(frame.body, reserved_bits, now_us)
-
-    def _count_unaffordable_bits(self, slot: int, now_us: int) -> int:
-        """Return by how much the size of `slot` exceeds what the balance pays for."""
-        balance_us = int(self._budget.get_balance_us(now_us)) - self._budget.notice_reserve_us
-        size_bytes = self._context.radio.get_max_size_bytes(balance_us)
-        return 8 * (self.grid.get_size_bytes(slot) - size_bytes)

@@ -18,9 +18,8 @@ from cellmesh.protocol.sync.expiry_risks import (
     SINGLE_PATH,
     ExpiryRisks,
 )
-from cellmesh.protocol.sync.renewals import Renewals
 from cellmesh.protocol.wire.frame_codec import FrameBody
-from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, FrameOrigin, LivenessSet
+from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 
 LIVENESS_SIZE_BITS = 100
 # An older set is shorter, because it has fewer exceptions. One of this age still has a third of the
@@ -65,7 +64,7 @@ def _get_span(end: int, part: int, part_count: int) -> range:
     return range(end * part // part_count, end * (part + 1) // part_count)
 
 
-def _build_set(steps: NDArray[np.int64], step: int, span: range) -> LivenessSet:
+def build_set(steps: NDArray[np.int64], step: int, span: range) -> LivenessSet:
     exceptions = tuple(
         (address, step - int(steps[address]) if steps[address] >= 0 else 0)
         for address in np.flatnonzero(steps < step).tolist()
@@ -84,7 +83,6 @@ class Liveness:
         self.has_parallel_paths = False
         self.risks = ExpiryRisks()
         self._merged_masks: dict[int, int] = {}  # By step: the owners that sets have dated to it.
-        self.renewals = Renewals(self._grid.lap_us, context.rng)
 
     def merge_set(self, item: LivenessSet, now_us: int) -> None:
         masks = self._merged_masks
@@ -109,13 +107,6 @@ class Liveness:
 
         In half of the turns, a long set leaves `message_bits` free.
         """
-        # Where turns are minutes apart, evidence that each hop dates to an older step expires.
-        if self._grid.are_turns_limited:
-            # A waiting message displaces a set that is not due.
-            is_optional = message_bits > 0 and not self.is_renewal_due(now_us)
-            room_bits = max(body.free_bits // 2, message_bits * is_optional)
-            if self.add_exact_set(body, room_bits, now_us) or room_bits > body.free_bits // 2:
-                return
         rng, frame_step = self._context.rng, body.origin.time_us // LIVENESS_STEP_US
         steps = self._compute_steps(now_us)
         end, reserved_bits = len(steps), body.free_bits // 2
@@ -137,39 +128,16 @@ class Liveness:
         part_count = min(int(size_bits // (max_size_bits - HEADER_SIZE_BITS)) + 1, MAX_PART_COUNT)
         while part_count <= end:
             span = _get_span(end, rng.randrange(part_count), part_count)
-            if self._add_to_turn(body, _build_set(steps, step, span), reserved_bits):
+            if self._add_to_turn(body, build_set(steps, step, span), reserved_bits):
                 return
             part_count *= 2
-
-    def is_renewal_due(self, now_us: int) -> bool:
-        frame_step = (now_us + self._clock.offset_us) // LIVENESS_STEP_US
-        return self.renewals.is_due(self._compute_steps(now_us), frame_step, now_us)
-
-    def is_window_due(self, now_us: int) -> bool:
-        return self.renewals.is_window_due(self._state.presence.heard_us, now_us)
-
-    def note_limited_set(self, origin: FrameOrigin, item: LivenessSet, now_us: int) -> None:
-        """Take any set under a duty cycle limit. A radio vouches with one of a single owner."""
-        if origin.sender in self._grid.initial_colours:
-            self.renewals.note_heard_set(origin.sender, item)
-        is_exact = item.step == origin.time_us // LIVENESS_STEP_US - 1 and not item.span.start
-        if is_exact and origin.sender in item.span:
-            self.renewals.note_exact_set(origin, item, self._compute_steps(now_us), now_us)
-
-    def add_exact_set(self, body: FrameBody, reserved_bits: int, now_us: int) -> bool:
-        """Add a set with the age of every owner; return whether it fits."""
-        steps, step = self._compute_steps(now_us), body.origin.time_us // LIVENESS_STEP_US - 1
-        if not self._add_to_turn(body, _build_set(steps, step, range(len(steps))), reserved_bits):
-            return False
-        self.renewals.note_sent_set(steps, step + 1, now_us)
-        return True
 
     def add_window_set(self, body: FrameBody, now_us: int) -> None:
         """Add the newest set of all owners that fits into the free bits of `body`, if any."""
         steps, frame_step = self._compute_steps(now_us), body.origin.time_us // LIVENESS_STEP_US
         step, _ = _choose_step(steps, frame_step, (body.free_bits, body.free_bits))
         for each in range(step, frame_step - MAX_AGE_STEPS - 1, -1):  # The size was an estimate.
-            if body.add_item(_build_set(steps, each, range(len(steps)))):
+            if body.add_item(build_set(steps, each, range(len(steps)))):
                 return
 
     def compute_gains(self, now_us: int) -> NDArray[np.float64]:
@@ -204,9 +172,7 @@ class Liveness:
             return False
         set_steps, step, span = best_choice
         reserved_bits = max(0, body.free_bits - max_size_bits)
-        while span and not self._add_to_turn(
-            body, _build_set(set_steps, step, span), reserved_bits
-        ):
+        while span and not self._add_to_turn(body, build_set(set_steps, step, span), reserved_bits):
             span = span[: len(span) * 7 // 8]  # The size was only an estimate.
         return bool(span)
 

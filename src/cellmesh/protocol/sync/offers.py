@@ -102,10 +102,7 @@ class Offers:
         return is_offered
 
     def note_repeated_record(self, record: Record, now_us: int) -> None:
-        """Take another radio's send. Where echoes take minutes, all holders would join in."""
-        if self._grid.are_turns_limited and (offer := self._records.get(record.key)):
-            self.remove_record(record.key)
-            self._add_record(offer[0], SETTLE_ROUNDS * self._grid.round_us, now_us)
+        """Take another radio's send. It matters only under a duty cycle limit."""
 
     def remove_record(self, key: Key) -> None:
         if self._records.pop(key, None):

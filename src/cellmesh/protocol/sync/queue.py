@@ -15,11 +15,6 @@ from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import (
-    CALL_LOG,
-    EMERGENCY,
-    MEMBER,
-    TEXT_KINDS,
-    Cell,
     Key,
     Message,
     Receipt,
@@ -30,7 +25,6 @@ from cellmesh.protocol.core.records import (
 from cellmesh.protocol.sync.bulletins import is_bulletin
 from cellmesh.protocol.sync.record_spread import RecordSpread
 
-MAIL_KINDS = (EMERGENCY, MEMBER, CALL_LOG)
 PATH_SEND_COUNT = 14
 MIN_PATH_RETRY_COUNT = 2
 URGENT_EXPOSURE = 10.0  # About six rounds of turns. A weak reader gets one turn in four.
@@ -60,6 +54,7 @@ class QueuedItem:
     is_lost: bool = False  # A peer has missed the turn that had it.
     holders: set[int] = field(default_factory=set)  # The nodes that were heard with it.
     retry_count: float = 0  # How often it may yet be sent for the peers that are not holders.
+    send_count: int = 0
     has_had_window: bool = False
     offset: int = 0  # Of its next fragment.
     spread: RecordSpread | None = None  # If there is one, its value stands for the exposure.
@@ -235,22 +230,6 @@ class GossipQueue:
             for item in self._items.values()
         )
 
-    def has_waiting_call(self) -> bool:
-        """Return whether a call for help is unsent or requested, or a peer may lack it."""
-        return any(
-            item.is_urgent and (not item.is_repeat or self._is_lacked_by_peer(item))
-            for item in self._items.values()
-        )
-
-    def has_unsent_call(self) -> bool:
-        """Return whether a call for help is unsent, requested or known to be lost."""
-        return any(item.is_urgent and not item.is_repeat for item in self._items.values())
-
-    def has_waiting_mail(self, includes_texts: bool) -> bool:
-        """Return whether a message or a mail cell is unsent, requested or known to be lost."""
-        kinds = MAIL_KINDS + TEXT_KINDS * includes_texts
-        return any(_is_mail(x.record, kinds) and not x.is_repeat for x in self._items.values())
-
     def list_due_items(self, now_us: int) -> tuple[list[QueuedItem], list[QueuedItem]]:
         """Return the fresh items, least exposed first, and the others in FIFO order."""
         fresh_items, other_items = [], []
@@ -315,10 +294,6 @@ class GossipQueue:
 
     def _is_needed_on_path(self, item: QueuedItem) -> bool:
         return not self.has_parallel_paths() and self._is_lacked_by_peer(item)
-
-
-def _is_mail(record: Record, kinds: tuple[int, ...]) -> bool:
-    return isinstance(record, Message) or (isinstance(record, Cell) and record.kind in kinds)
 
 
 def sort_messages(items: list[QueuedItem]) -> list[QueuedItem]:

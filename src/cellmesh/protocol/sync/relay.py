@@ -91,6 +91,9 @@ OWN_RECORD_COUNT = 8  # So many of this node's unacknowledged records are queued
 
 
 class Relay:
+    queue_type = GossipQueue
+    own_retry_laps = 1
+
     def __init__(
         self,
         context: NodeContext,
@@ -118,7 +121,7 @@ class Relay:
         self._bulletin_budget = BulletinBudget(self._turn_bits)
         self._relay_count = 0  # The others that this one hears.
         self._unsent_message_count = 0  # Those that the last turn left.
-        self.queue = GossipQueue(context.address, grid)
+        self.queue = self.queue_type(context.address, grid)
         self.is_leaf = False  # Then the repeaters reach all its readers, and it does no repair.
         self.acknowledgements = PendingAcknowledgements(state.store)
         self.grants = WindowGrants(grid)
@@ -255,7 +258,10 @@ class Relay:
         queued_us, self._own_queued_us = self._own_queued_us, {}
         for key, record in list(self._state.unacknowledged.items())[:OWN_RECORD_COUNT]:
             self._own_queued_us[key] = queued_us.get(key, now_us)
-            if now_us > self._own_queued_us[key] + self._grid.turn_interval_us:
+            if (
+                now_us
+                > self._own_queued_us[key] + self.own_retry_laps * self._grid.turn_interval_us
+            ):
                 self._own_queued_us[key] = now_us
                 self.queue.request_record(record, 1, now_us)
 

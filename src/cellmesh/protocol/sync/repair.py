@@ -74,7 +74,6 @@ MIN_FILTER_BITS_PER_RECORD = 4  # A filter then hides 15% of the missing records
 MAX_FILTER_BITS_PER_RECORD = 10  # and then 2%.
 MIN_SPLIT_COUNT = 8  # A range with fewer records gets no smaller, and waits for more room.
 SWEEP_RECORD_COUNT = 24  # In an unprompted filter.
-RECENT_RECORD_COUNT = 8  # In one of only the newest records.
 SWEEP_SLACK_COUNT = 8  # Its upper bound is the shortest among a quarter of so many.
 READERS_PER_ROUND = 100  # The readers of a topic spread their requests over time at this rate.
 MAX_REQUEST_COUNT = 3  # For mail, by a radio, without a new summary.
@@ -127,6 +126,7 @@ class Repair:
         self._awaited_topics: set[int] = set()  # Those of this node's last requests.
         self.unprompted_records: list[Record] = []  # To be sent, although no filter lacks them.
         self.is_relay = False
+        self.is_answer_needed: Callable[[FrameOrigin, Record, int], bool] = lambda *_: True
         self.returned_us = 0  # When this node last heard a turn after a long time without one.
         self.need_count = 0  # It grows whenever this node learns of mail that it lacks.
         self.has_progress = False  # A request has had an answer.
@@ -205,6 +205,8 @@ class Repair:
             for record in entry.records:
                 if not entry_bits & ~bits:
                     self._offers.note_presence(record)
+                elif not self.is_answer_needed(origin, record, now_us):
+                    continue
                 elif self.is_relay or topic != ROWS_TOPIC or self._is_silent(record.owner, now_us):
                     self._offer_record(record, demand, now_us)
         if not self.is_relay:
@@ -329,17 +331,19 @@ class Repair:
             for each in item.select_messages(self._state.store.rings.get(item.sender, {}))
         ]
 
-    def add_sweep(self, body: FrameBody, reserved_bits: int, is_recent: bool = False) -> None:
-        """Add a filter of some range of all records, for radios that hold what no relay does."""
+    def add_sweep(self, body: FrameBody, reserved_bits: int, recent_count: int = 0) -> None:
+        """Add a filter of some range of all records, for radios that hold what no relay does.
+
+        With `recent_count`, the range has so many of the newest.
+        """
         rng, end = self._context.rng, find_settled_bound(ALL_TOPIC, body, self._grid)
         entries = self.index.list_entries(ALL_TOPIC, 0, end)
-        if not is_recent and len(entries) > SWEEP_RECORD_COUNT and rng.random() < 0.5:
+        if not recent_count and len(entries) > SWEEP_RECORD_COUNT and rng.random() < 0.5:
             # The slack of one long range would round most draws to a few bounds.
             older = entries[: rng.randrange(1, len(entries)) + SWEEP_SLACK_COUNT]
             end = split_range(older, 0, end, [SWEEP_SLACK_COUNT])[-1] or end
             entries = self.index.list_entries(ALL_TOPIC, 0, end)
-        record_count = RECENT_RECORD_COUNT if is_recent else SWEEP_RECORD_COUNT
-        start = split_range(entries, 0, end, [record_count])[-1]
+        start = split_range(entries, 0, end, [recent_count or SWEEP_RECORD_COUNT])[-1]
         entries = [each for each in entries if each.key >= start]
         self._add_filter(body, Filter(ALL_TOPIC, start, end, 0, 0), entries, reserved_bits)
 

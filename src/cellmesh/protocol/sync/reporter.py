@@ -92,7 +92,9 @@ class Reporter:
     def count_unheard_cycles(self, now_us: int) -> float:
         """Return for how many cycles beyond its heartbeat interval this owner has had no echo."""
         tick_count = self._count_unheard_ticks(now_us) - self._heartbeat_tick_count
-        cycle_us = max(self._grid.cycle_us, self._grid.turn_interval_us, 2 * TICK_US)
+        # Under a duty cycle limit, only every other turn of a sweep has a newer echo.
+        echo_us = self._grid.turn_interval_us * (1 + self._grid.are_turns_limited)
+        cycle_us = max(self._grid.cycle_us, echo_us, 2 * TICK_US)
         return min(tick_count * TICK_US, now_us) / cycle_us
 
     def get_unheard_us(self, now_us: int) -> int:

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from functools import lru_cache
+from itertools import accumulate, pairwise
 
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.core.gaps import MissingMessages
@@ -34,10 +35,12 @@ from cellmesh.protocol.wire.frames import (
     LinkChecks,
     LivenessSet,
     PeerMarker,
+    Phase,
     Reservation,
     Route,
     Rows,
     Summary,
+    TurnReport,
     TurnUsage,
     Update,
     WeakReaderMarker,
@@ -81,11 +84,14 @@ PURPOSES: dict[type, Purpose] = {
     CountedSummary: Purpose.SUMMARIES,
     LinkChecks: Purpose.SCHEDULING,
     WeakReaderMarker: Purpose.SCHEDULING,
+    TurnReport: Purpose.SCHEDULING,
 }
 ITEM_TYPES = tuple(PURPOSES)
 AGE_UNIT_US = 4 * SECOND_US  # Times are rounded down to multiples, so hops add no further error.
 TYPICAL_TX_POWER_DBM = 22
 FRAGMENT_SIZE_ORDER = 6
+TURN_AGE_ORDER = 5
+PHASE_BITS = 2
 MAX_RECORD_SIZE_BYTES = 8192  # The longest is a walk-in's identity with its channels.
 NO_FRAME = RecordContext(sender=-1, session_id=-1, time_ms=0, previous=None)
 
@@ -205,6 +211,25 @@ def _read_turn_usage(reader: BitReader, origin: FrameOrigin) -> TurnUsage:
     return TurnUsage(claims, _read_checks(reader), reader.read_flag())
 
 
+def _write_turn_report(writer: BitWriter, report: TurnReport) -> None:
+    writer.write_bits(report.phase + report.is_late, PHASE_BITS)
+    writer.write_unsigned(report.height, 2)
+    writer.write_flag(report.has_branches)
+    writer.write_unsigned(report.previous_age, TURN_AGE_ORDER)
+    writer.write_unsigned(len(report.heard_ages), 1)
+    for newer_age, age in pairwise((0, *report.heard_ages)):
+        writer.write_unsigned(age - newer_age - 1, TURN_AGE_ORDER)
+
+
+def _read_turn_report(reader: BitReader) -> TurnReport:
+    code, height = reader.read_bits(PHASE_BITS), reader.read_unsigned(2)
+    has_branches = reader.read_flag()
+    previous_age, count = reader.read_unsigned(TURN_AGE_ORDER), reader.read_unsigned(1)
+    ages = tuple(accumulate(reader.read_unsigned(TURN_AGE_ORDER) + 1 for _ in range(count)))
+    phase, is_late = Phase(min(code, Phase.DOWN)), code > Phase.DOWN
+    return TurnReport(previous_age, ages, phase, is_late, height, has_branches)
+
+
 @share_results(64)
 def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[Item, ...]:
     """Raises MalformedFrameError."""
@@ -241,6 +266,8 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
             items.append(read_liveness_set(reader, origin))
         elif item_type is Route:
             items.append(_read_route(reader, origin))
+        elif item_type is TurnReport:
+            items.append(_read_turn_report(reader))
         elif item_type is TurnUsage:
             items.append(_read_turn_usage(reader, origin))
         else:
@@ -318,6 +345,8 @@ class FrameBody:
                 _write_route(writer, item, origin)
             case LinkChecks():
                 _write_checks(writer, item.checks)
+            case TurnReport():
+                _write_turn_report(writer, item)
             case TurnUsage():
                 _write_turn_usage(writer, item)
         return writer, item_type, telemetry_bits

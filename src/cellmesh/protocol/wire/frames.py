@@ -2,6 +2,7 @@
 
 import hashlib
 from dataclasses import dataclass
+from enum import IntEnum
 from functools import cached_property
 from typing import NamedTuple
 
@@ -179,6 +180,25 @@ class TurnUsage(NamedTuple):
     is_resigning: bool  # It stops relaying unless a neighbour names it as its parent.
 
 
+class Phase(IntEnum):
+    """Of a sweep; see `sync/limited/sweep.py`."""
+
+    NONE = 0
+    UP = 1
+    DOWN = 2
+
+
+class TurnReport(NamedTuple):
+    """In each turn under a duty cycle limit. An age counts turn slots back from the frame's."""
+
+    previous_age: int  # Of the sender's last turn, or 0.
+    heard_ages: tuple[int, ...]  # Of the turns with records that it has received. Ascending.
+    phase: Phase = Phase.NONE
+    is_late: bool = False  # The phase is `DOWN`, of the previous period's sweep.
+    height: int = 0  # In the spanning tree.
+    has_branches: bool = False  # It has several children, whose turns may collide at it.
+
+
 Item = (
     Update
     | Acknowledgement
@@ -197,6 +217,7 @@ Item = (
     | LivenessSet
     | Route
     | TurnUsage
+    | TurnReport
 )
 
 

@@ -1,0 +1,293 @@
+"""Slotted gossip under a duty cycle limit: which slots a node takes, and which it pays for."""
+
+from cellmesh.protocol.access.backbone import RENEWAL_MARGIN_DB
+from cellmesh.protocol.access.duty import Priority
+from cellmesh.protocol.access.slots import LIMITED_TURN_COUNT, SlotKind
+from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
+from cellmesh.protocol.core.node_state import NodeState
+from cellmesh.protocol.core.recipients import map_recipient_names
+from cellmesh.protocol.core.records import Receipt, Record
+from cellmesh.protocol.sync.announcements import MAX_ANSWER_TURNS
+from cellmesh.protocol.sync.engine import Activity, Gossip
+from cellmesh.protocol.sync.framing import Frame, OutgoingFrame
+from cellmesh.protocol.sync.index import list_topics
+from cellmesh.protocol.sync.limited.airtime import FrameAllowance
+from cellmesh.protocol.sync.limited.directions import UNKNOWN_HOP, Directions
+from cellmesh.protocol.sync.limited.liveness import LimitedLiveness
+from cellmesh.protocol.sync.limited.relay import LimitedRelay
+from cellmesh.protocol.sync.limited.sweep import GATHERING_US, SWEEP_PERIOD_US, Stage, Sweep
+from cellmesh.protocol.sync.limited.turns import FILTER_BITS, OVERDUE_LAPS, TurnBuilder
+from cellmesh.protocol.sync.limited.window import LimitedOffers, LimitedWindow, is_pressing
+from cellmesh.protocol.sync.relay import Relay, create_update
+from cellmesh.protocol.wire.frames import (
+    CELLS_TOPIC,
+    FrameOrigin,
+    LivenessSet,
+    Phase,
+    TurnReport,
+    Update,
+)
+
+LATE_GATHERING_US = 20 * SECOND_US  # The first turns of a sweep follow its start by about this.
+MIN_REPORT_INTERVAL_US = GATHERING_US // 3
+EAGER_CALL_COUNT = 2  # The attempts of a call that may use the whole balance.
+ACCESS_PROBABILITY = 0.4  # Of a frame that one event may give many radios.
+FILTER_RECORD_COUNT = 16
+CHAIN_NEIGHBOUR_COUNT = 2
+RADIO_TURN_INDEX = LIMITED_TURN_COUNT - 1  # The turns before it in a round are the repeaters'.
+
+
+class LimitedGossip(Gossip):
+    liveness_type, offers_type = LimitedLiveness, LimitedOffers
+    relay_type, window_type = LimitedRelay, LimitedWindow
+    _liveness: LimitedLiveness
+    _window: LimitedWindow
+
+    def __init__(self, context: NodeContext, state: NodeState) -> None:
+        super().__init__(context, state)
+        self.reaction_delay_us = self.grid.airtimes_us[SlotKind.REPORT]
+        self._directions = Directions(context, state)
+        self._repair.is_answer_needed = self._is_answer_needed
+        self._builder = TurnBuilder(
+            context,
+            self.grid,
+            self._framer,
+            self._budget,
+            self._neighbours,
+            self._backbone,
+            self._turns,
+            self._liveness,
+            self._repair,
+            self.uplink.confirmations,
+            Sweep(self.grid.round_us, context.is_repeater, context.rng),
+        )
+        self._session_ids: dict[int, int] = {}  # By relay.
+        self._heard_phase = Phase.NONE
+        self._has_siblings = False
+        self._is_triggered = False  # The last frame has brought a call, or made a stage due.
+        self._control_us = self._request_us = self._window_us = DISTANT_PAST_US
+
+    def _receive_items(self, frame: Frame, margin_db: float, now_us: int) -> None:
+        origin, neighbour = frame.origin, self._neighbours.get(frame.origin.sender)
+        is_returned = now_us > (neighbour.turn_us if neighbour else 0) + 2 * SWEEP_PERIOD_US
+        super()._receive_items(frame, margin_db, now_us)
+        items = frame.items
+        report = next((each for each in items if isinstance(each, TurnReport)), None)
+        self._liveness.note_sets(origin, [x for x in items if isinstance(x, LivenessSet)], now_us)
+        if self.relay is not None:
+            self._directions.note_frame(origin.sender)
+            contents = (each.content for each in items if isinstance(each, Update))
+            if any(isinstance(each, Record) and is_pressing(each) for each in contents):
+                self._trigger_turn()
+        if report is None or not origin.is_turn or origin.sender not in self._neighbours:
+            return
+        builder, turn = self._builder, self.grid.count_slots(SlotKind.TURN, frame.slot)
+        if builder.log.note_heard_turn(origin.sender, turn, report, Update in map(type, items)):
+            if self._context.is_repeater:  # Its peers repeat what it reports as lost.
+                builder.needs_filter |= is_returned and margin_db > RENEWAL_MARGIN_DB
+            else:
+                builder.needs_filter |= neighbour is self._backbone.get_parent()
+        # A relay that has restarted has lost its queue.
+        session_id = self._session_ids.get(origin.sender, origin.session_id)
+        builder.needs_filter |= session_id != origin.session_id
+        self._session_ids[origin.sender] = origin.session_id
+        self._note_stage(origin, report, now_us)
+        if isinstance(self.relay, LimitedRelay):
+            builder.log.apply_report(self.relay.queue, origin.sender, turn, report)
+
+    def _note_stage(self, origin: FrameOrigin, report: TurnReport, now_us: int) -> None:
+        sweep, route = self._builder.sweep, self._neighbours[origin.sender].route
+        is_child = route is not None and route.parent == self._context.address and route.cost > 0
+        stage = Stage(origin.time_us // SWEEP_PERIOD_US - report.is_late, report.phase)
+        sweep.note_turn(origin.sender, stage, report.height, is_child, now_us)
+        self._heard_phase = report.phase or self._heard_phase
+        if origin.sender == sweep.parent:
+            self._has_siblings = report.has_branches
+        if self.relay and sweep.find_due_stage(origin.time_us, now_us) not in (None, sweep.sent):
+            self._trigger_turn()
+
+    def _trigger_turn(self) -> None:
+        self._slots.pop(Activity.TURN, None)
+        self._is_triggered = True
+
+    def _is_answer_needed(self, origin: FrameOrigin, record: Record, now_us: int) -> bool:
+        """Return whether to answer a filter with `record`. Few nodes hold all of the mesh's."""
+        if (member := self._state.directory.get_member(origin.sender)) is None:
+            return True
+        topics = {CELLS_TOPIC, *map_recipient_names(self._context.network, member)}
+        if not topics.isdisjoint(list_topics(record)):
+            return True
+        return origin.is_turn and (
+            self.relay is None
+            or self._budget.can_afford(0, Priority.ROUTINE, now_us)
+            or not self._directions.list_next_hops(record).isdisjoint((origin.sender, UNKNOWN_HOP))
+        )
+
+    def _find_turn(self, first_slot: int, now_us: int) -> int:
+        """Rare turns need no colours. In a chain, successive hops take successive turns."""
+        grid, route = self.grid, self._backbone.route
+        relays = self._neighbours.list_relays(now_us)
+        near = [key for key, each in relays.items() if each.margin_db > RENEWAL_MARGIN_DB]
+        rival_count = sum((x in grid.initial_colours) == self._context.is_repeater for x in near)
+        if not self._context.is_repeater:
+            indexes = range(RADIO_TURN_INDEX * self._backbone.hears_repeater, LIMITED_TURN_COUNT)
+        elif route is None or self._has_siblings or rival_count > CHAIN_NEIGHBOUR_COUNT:
+            indexes = range(RADIO_TURN_INDEX)
+        else:
+            index = (-1 if self._heard_phase is Phase.UP else 1) * route.cost % RADIO_TURN_INDEX
+            indexes, rival_count = range(index, index + 1), 0
+        count = max(1 + rival_count * 3 // 2, 1 if self._is_triggered else 1 + len(indexes))
+        self._is_triggered, first = False, grid.count_slots(SlotKind.TURN, first_slot)
+        turns = range(first, first + LIMITED_TURN_COUNT * count)
+        own_turns = [each for each in turns if each % LIMITED_TURN_COUNT in indexes][:count]
+        return grid.get_slot(SlotKind.TURN, self._context.rng.choice(own_turns))
+
+    def _find_window(self, first_slot: int, now_us: int) -> int | None:
+        if self._needs_requests(now_us) or self._needs_sets(now_us):
+            return self.grid.find_slot(SlotKind.WINDOW, first_slot)
+        return super()._find_window(first_slot, now_us)
+
+    def _review_role(self, now_us: int) -> None:
+        super()._review_role(now_us)
+        self._peers.is_enabled = False  # A peer frame takes half of the bucket.
+
+    def _has_calls(self) -> bool:
+        """A call goes first in the next window or turn, so it needs no frames of its own."""
+        return False
+
+    def _may_borrow(self, now_us: int) -> bool:
+        return False
+
+    def _is_report_early(self, now_us: int) -> bool:
+        """Without spare airtime, a node reports only while the next sweep gathers evidence."""
+        gathered_us = (now_us + self._clock.offset_us + GATHERING_US) % SWEEP_PERIOD_US
+        is_gathering = gathered_us < GATHERING_US + LATE_GATHERING_US
+        interval_us = MIN_REPORT_INTERVAL_US if is_gathering else SWEEP_PERIOD_US
+        return not (
+            now_us >= self._report_us + interval_us
+            or self._state.is_ended
+            or self._budget.can_afford(
+                self.grid.airtimes_us[SlotKind.REPORT], Priority.SPARE, now_us
+            )
+        )
+
+    def _can_afford_slot(self, activity: Activity, slot: int, now_us: int) -> bool:
+        budget, grid, kind = self._budget, self.grid, self.grid.get_kind(slot)
+        budget.is_ending, airtime_us = self._state.is_ended, grid.airtimes_us[SlotKind.REPORT]
+        # Shorter frames would take the airtime for which an announcement of the key waits.
+        is_saving = self._announcer.answer_us < now_us + OVERDUE_LAPS * grid.turn_interval_us
+        budget.saved_us = is_saving * round(MAX_ANSWER_TURNS * grid.airtimes_us[SlotKind.TURN])
+        if activity in (Activity.TURN, Activity.WINDOW):  # Those frames are cut to the balance.
+            return budget.can_afford(airtime_us, Priority.CALL, now_us)
+        if self._state.is_ended and kind is SlotKind.REPORT:
+            return budget.can_afford(airtime_us, Priority.CALL, now_us)
+        if activity is Activity.REPORT and self.relay is None:
+            # A window is evidence too, so a report takes no airtime for which a record waits.
+            is_heard = now_us < self._window_us + SWEEP_PERIOD_US
+            is_needless = is_heard and self._window.has_due_records(False, now_us)
+            return not is_needless and budget.can_afford(airtime_us, Priority.CALL, now_us)
+        return self._claim_control_frame(grid.airtimes_us[kind], now_us)
+
+    def _claim_control_frame(self, airtime_us: int, now_us: int) -> bool:
+        """Return whether to send an extra report, a probe, or a window without records."""
+        idle_laps = (now_us - self._control_us) / self.grid.turn_interval_us
+        priority = Priority.LOCAL if idle_laps >= OVERDUE_LAPS else Priority.MAIL
+        if is_due := 2 * idle_laps >= 1 and self._budget.can_afford(airtime_us, priority, now_us):
+            self._control_us = now_us
+        return is_due
+
+    def _claim_announcement(self, now_us: int) -> bool:
+        airtime_us = self.grid.airtimes_us[SlotKind.TURN]
+        is_affordable = self._budget.can_afford(airtime_us, Priority.CALL, now_us)
+        return is_affordable and super()._claim_announcement(now_us)
+
+    def _needs_sets(self, now_us: int) -> bool:
+        return self.relay is None and self._liveness.is_window_due(now_us)
+
+    def _needs_requests(self, now_us: int) -> bool:
+        return (
+            self.relay is None
+            and now_us >= self._request_us + self.grid.turn_interval_us
+            and (self._builder.needs_filter or now_us >= self._repair.get_due_us(is_mail_only=True))
+        )
+
+    def _build_window(self, slot: int, now_us: int) -> OutgoingFrame | None:
+        context, backbone = self._context, self._backbone
+        # A root without a neighbour may be on another clock.
+        frame = self._framer.create_frame(slot, backbone.is_root and backbone.get_parent() is None)
+        body, allowance = frame.body, FrameAllowance(frame, self._budget, context.radio, now_us)
+        if records := self._window.list_due_records(self.relay is not None, now_us):
+            self._add_window_records(allowance, records)
+        if not body.items and context.rng.random() > ACCESS_PROBABILITY:
+            return None
+        if self._needs_sets(now_us):
+            sets = self._liveness.build_sets(body, now_us)
+            if allowance.can_afford(sum(map(body.count_bits, sets)), Priority.CALL):
+                self._liveness.add_sets(body, sets, now_us)
+        if self._needs_requests(now_us) and allowance.can_afford(FILTER_BITS, Priority.LOCAL):
+            self._add_window_requests(allowance)
+        if body.items:
+            self._window_us = now_us
+            return frame
+        if records or context.is_repeater or not self.uplink.find_window(slot, now_us):
+            return None
+        is_due = self._claim_control_frame(self.grid.airtimes_us[SlotKind.WINDOW], now_us)
+        return self.uplink.build_window(slot, now_us) if is_due else None
+
+    def _add_window_records(self, allowance: FrameAllowance, records: list[Record]) -> None:
+        """Add `records` once the balance pays for all of them, or for a whole window."""
+        body, now_us, backbone = allowance.frame.body, allowance.now_us, self._backbone
+        calls = list(filter(is_pressing, records))
+        attempt_count = min(map(self._window.count_attempts, calls or records))
+        priority, first = Priority.LOCAL, records
+        if self._state.is_ended or (calls and attempt_count < EAGER_CALL_COUNT):
+            priority, first = Priority.CALL, records[:1]
+        elif attempt_count and not calls and now_us < self._window_us + SWEEP_PERIOD_US:
+            priority = Priority.MAIL
+        size_bits = 0
+        for record in first:
+            if size_bits < body.free_bits:
+                size_bits += body.count_bits(create_update(self._state, record))
+        if not (self._state.is_ended or allowance.can_afford(size_bits, priority)):
+            return
+        slot_bits = body.free_bits
+        allowance.limit_size(priority)
+        self._window.add_due_records(body, records, slot_bits, now_us)
+        needs_route = backbone.needs_advertisement(now_us) or backbone.has_one_way_parent()
+        route = backbone.get_advertisement(now_us) if attempt_count and needs_route else None
+        if route is not None and body.add_item(route):
+            backbone.note_advertisement(False, now_us)
+
+    def _add_window_requests(self, allowance: FrameAllowance) -> None:
+        body, now_us = allowance.frame.body, allowance.now_us
+        allowance.limit_size(Priority.LOCAL)
+        item_count = len(body.items)
+        self._repair.add_requests(body, 0, now_us)
+        if self._builder.needs_filter:
+            self._repair.add_sweep(body, 0, FILTER_RECORD_COUNT)
+        if len(body.items) > item_count or not item_count:
+            self._request_us, self._builder.needs_filter = now_us, False
+
+    def _update_peers(self, relay: Relay, now_us: int) -> None:
+        assert isinstance(relay, LimitedRelay)
+        backbone, queue, relays = self._backbone, relay.queue, self._neighbours.list_relays(now_us)
+        self._turns.peers = self._liveness.renewals.peers = backbone.list_renewal_peers(now_us)
+        relay.set_peers(self._turns.peers, len(relays), len(relays.keys() - self.grid.repeaters))
+        if relays:  # Only a relay can echo.
+            relay.repeat_own_records(now_us)
+        self._directions.update_readers()
+        queue.directions = self._directions
+        queue.is_forwarding = (
+            self._context.is_repeater
+            or backbone.has_child(now_us)
+            or (backbone.is_root and not backbone.hears_repeater)
+        )
+        # A radio that would not forward a record leaves its acknowledgement to those that do.
+        for record in () if queue.is_forwarding else relay.acknowledgements.list_records():
+            if (record.recipient if isinstance(record, Receipt) else record.owner) not in relays:
+                relay.acknowledgements.add_exposure(record, 1)
+
+    def _build_turn(self, relay: Relay, slot: int, now_us: int) -> OutgoingFrame | None:
+        assert isinstance(relay, LimitedRelay)
+        self._update_peers(relay, now_us)
+        return self._builder.build_turn(relay, slot, now_us)

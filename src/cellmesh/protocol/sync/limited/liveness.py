@@ -1,0 +1,73 @@
+"""The liveness sets of a limited node, which hold all its evidence.
+
+Exact ages take 4 bits for each owner. So evidence is rounded down to the gathering time of this
+sweep or of the last, which all nodes round alike. Only an owner that missed those keeps its age.
+"""
+
+from functools import cached_property
+
+import numpy as np
+
+from cellmesh.protocol.sync.limited.renewals import Renewals, Steps, list_steps
+from cellmesh.protocol.sync.limited.sweep import GATHERING_US, SWEEP_PERIOD_US
+from cellmesh.protocol.sync.liveness import Liveness, build_set
+from cellmesh.protocol.wire.frame_codec import FrameBody
+from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, FrameOrigin, LivenessSet
+
+MAX_LOSS_STEPS = 1  # Of an owner that missed this sweep's gathering.
+EXACT_ALLOWANCE_BITS = 48  # Small meshes keep the exact ages.
+# With empty buckets, renewals cross about so many hops in the timeout, and so many in a step. Fewer
+# repeaters leave their first evidence to the sweeps, and so have airtime for an early call.
+COLD_START_HOP_COUNT = 16
+HOPS_PER_STEP = 3
+
+
+def choose_sets(body: FrameBody, steps: Steps) -> list[LivenessSet]:
+    def count_bits(sets: list[LivenessSet]) -> int:
+        return sum(map(body.count_bits, sets))
+
+    mesh_us, span = body.origin.time_us, range(len(steps))
+    start_us = mesh_us - mesh_us % SWEEP_PERIOD_US - GATHERING_US
+    step, old_step = (max(0, x // LIVENESS_STEP_US) for x in (start_us, start_us - SWEEP_PERIOD_US))
+    sets = [
+        build_set(np.where(steps < step, -1, step), step, span),
+        build_set(steps, old_step, span),
+    ]
+    late_steps = np.where((steps > old_step + MAX_LOSS_STEPS) & (steps < step), steps, -1)
+    if (late_step := int(late_steps.max())) >= 0:
+        sets.append(build_set(late_steps, late_step, span))
+    sets = min(sets, [build_set(steps, step, span)], key=count_bits)
+    exact = [build_set(steps, mesh_us // LIVENESS_STEP_US, span)]
+    return exact if count_bits(exact) <= count_bits(sets) + EXACT_ALLOWANCE_BITS else sets
+
+
+class LimitedLiveness(Liveness):
+    @cached_property
+    def renewals(self) -> Renewals:
+        spare_count = max(0, COLD_START_HOP_COUNT - len(self._grid.repeaters))
+        delay_steps = self._context.is_repeater * spare_count // HOPS_PER_STEP
+        return Renewals(self._grid.lap_us, self._context.rng, delay_steps)
+
+    def build_sets(self, body: FrameBody, now_us: int) -> list[LivenessSet]:
+        return choose_sets(body, self._compute_steps(now_us))
+
+    def add_sets(self, body: FrameBody, sets: list[LivenessSet], now_us: int) -> None:
+        if added := [each for each in sets if body.add_item(each)]:
+            self.renewals.note_sent_steps(list_steps(added), self._get_step(now_us), now_us)
+
+    def is_renewal_due(self, now_us: int) -> bool:
+        return self.renewals.is_due(self._compute_steps(now_us), self._get_step(now_us), now_us)
+
+    def is_window_due(self, now_us: int) -> bool:
+        return self.renewals.is_window_due(self._state.presence.heard_us, now_us)
+
+    def note_sets(self, origin: FrameOrigin, sets: list[LivenessSet], now_us: int) -> None:
+        """Take the merged sets of a frame. A radio vouches with those of one other owner."""
+        if any(not each.span.start and origin.sender in each.span for each in sets):
+            known_steps = list_steps(sets)
+            if origin.sender in self._grid.initial_colours:
+                self.renewals.note_repeater_steps(origin, known_steps)
+            self.renewals.note_heard_steps(origin, known_steps, self._compute_steps(now_us), now_us)
+
+    def _get_step(self, now_us: int) -> int:
+        return (now_us + self._clock.offset_us) // LIVENESS_STEP_US

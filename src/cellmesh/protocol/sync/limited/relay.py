@@ -1,0 +1,116 @@
+"""How a limited relay adds records, acknowledgements, repair and rows to a turn."""
+
+from functools import cached_property
+
+from cellmesh.protocol.core.records import Key, Message, Record
+from cellmesh.protocol.effects import Purpose
+from cellmesh.protocol.sync.acknowledgements import list_acknowledged_records
+from cellmesh.protocol.sync.limited.queue import LimitedQueue
+from cellmesh.protocol.sync.queue import QueuedItem
+from cellmesh.protocol.sync.relay import MAX_HEADER_COUNT, Relay, create_update
+from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS
+from cellmesh.protocol.wire.frame_codec import FrameBody
+from cellmesh.protocol.wire.frames import ROW_TOPICS, Acknowledgement, Update
+
+HEADROOM_BITS = 280  # For the envelope, and the items before a record. A longer one is fragmented.
+SHARED_TOPIC_SHARE = 0.25  # Of the summaries without spare airtime. Those topics always differ.
+
+
+class LimitedRelay(Relay):
+    queue_type = LimitedQueue
+    queue: LimitedQueue
+    own_retry_laps = 3
+
+    @cached_property
+    def _sent_keys(self) -> dict[int, set[Key]]:
+        """By sender: the messages of its ring whose body this relay has sent."""
+        return {}
+
+    def count_item_bits(self, body: FrameBody, item: QueuedItem) -> int:
+        return body.count_bits(self._create_update(body, item.record))
+
+    def add_records(self, body: FrameBody, items: list[QueuedItem], now_us: int) -> list[Key]:
+        """Return the keys of those that fit. None does if the first does not."""
+        keys: list[Key] = []
+        blocked_owners = set()  # A later message would only make its readers request.
+        for item in items:
+            is_message = isinstance(item.record, Message)
+            if is_message and item.record.owner in blocked_owners:
+                continue
+            if self._add_record(body, item):
+                item.queued_us, item.send_count = now_us, item.send_count + (not item.offset)
+                keys.append(item.record.key)
+            elif not keys:  # Shorter records would take the airtime for which it waits.
+                break
+            if is_message and (item.offset or keys[-1] != item.record.key):
+                blocked_owners.add(item.record.owner)
+        return keys
+
+    def add_acknowledgements(self, body: FrameBody) -> None:
+        """Those that do not fit stay pending, because their senders' retries cost more."""
+        records = self.acknowledgements.list_records()
+        self.acknowledgements.flush_items(body)
+        covered = {each.content for each in body.items if isinstance(each, Update)}
+        for item in body.items:
+            if isinstance(item, Acknowledgement):
+                covered.update(list_acknowledged_records(self._state.store, item, records))
+        for record in records:
+            if record not in covered:
+                self.acknowledgements.add_record(record, 1)
+
+    def add_repair(self, body: FrameBody, has_spare_airtime: bool, now_us: int) -> None:
+        repair, topics = self._repair, self._list_topics(now_us)
+        repair.add_requests(body, 0, now_us)
+        repair.summarizer.add_splits(body, body.free_bits // 2)
+        if not has_spare_airtime:
+            has_shared = self._context.rng.random() < SHARED_TOPIC_SHARE
+            topics = [x for x in topics if x >= 0 or (has_shared and x not in ROW_TOPICS)]
+        if not self.is_leaf:
+            repair.summarizer.add_summaries(body, topics, 1 + has_spare_airtime, 1, now_us)
+
+    def add_due_rows(self, body: FrameBody, slot: int, now_us: int) -> None:
+        rows, due_count = self.rows.list_rows(body.free_bits // MIN_ROW_SIZE_BITS, now_us)
+        self.rows.add_rows(body, rows[:due_count], slot, now_us)
+
+    def _add_record(self, body: FrameBody, item: QueuedItem) -> bool:
+        record, update = item.record, self._create_update(body, item.record)
+        purpose = None if item.is_pushed else Purpose.REPAIR
+        if any(body.add_item(x, purpose) for x in (*self._attach_identity(body, update), update)):
+            item.offset, share = 0, 1.0
+        elif self._is_long(body, update) and (
+            fragment := self._fragmenter.add_fragment(body, update, item.offset, purpose)
+        ):
+            item.offset = (fragment.offset + len(fragment.data)) % fragment.size_bytes
+            share = len(fragment.data) / fragment.size_bytes
+        else:
+            return False
+        self.queue.note_send(item, share)
+        if isinstance(record, Message) and record.body is not None:
+            ring = self._state.store.rings.get(record.owner, {})
+            keys = {key for key in self._sent_keys.get(record.owner, ()) if key[1:] in ring}
+            self._sent_keys[record.owner] = keys | {record.key}
+        return True
+
+    def _is_long(self, body: FrameBody, update: Update) -> bool:
+        return body.count_bits(update) > self._turn_bits - HEADROOM_BITS
+
+    def _create_update(self, body: FrameBody, record: Record) -> Update:
+        update = create_update(self._state, record)
+        if headers := self._list_headers(record):
+            linked = update._replace(attachments=(*update.attachments, *headers))
+            return update if self._is_long(body, linked) else linked
+        return update
+
+    def _list_headers(self, record: Record) -> list[Message]:
+        """Return those of the messages for others that precede `record` and were not needed."""
+        store, headers = self._state.store, list[Message]()
+        message = record
+        while isinstance(message, Message) and message.links and len(headers) < MAX_HEADER_COUNT:
+            previous = store.rings.get(message.owner, {}).get(message.links[0])
+            if previous is None or previous.key in self._sent_keys.get(previous.owner, ()):
+                break
+            is_old = store.get_created_us(previous) < self._start_us
+            if previous.body is not None and (is_old or previous.recipient == message.recipient):
+                break
+            headers.insert(0, message := previous._replace(body=None))
+        return headers

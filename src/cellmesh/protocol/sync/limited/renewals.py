@@ -1,0 +1,121 @@
+"""When a limited node sends its evidence outside the sweep, which a loss or a new tree may break.
+
+A relay does so once the evidence that it last sent of some owner is old, and it holds far newer.
+The next relay then has the same gain, so a renewal crosses each hop as one frame. A lost frame
+would end it there, so a peer's own sets serve as its acknowledgement.
+
+A weak link may lose all of those frames. So any node answers sets with stale evidence, and a radio
+that misses the turns sends its own as a request. See journal/limited-airtime.md.
+"""
+
+import random
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cellmesh.protocol.context import NEVER_US
+from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
+from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, FrameOrigin, LivenessSet
+
+RENEWAL_AGE_STEPS = 11  # A whole sweep of 15 hops replaces evidence by an age of 10.
+RENEWAL_GAIN_STEPS = 4
+MAX_RETRY_COUNT = 2
+REQUEST_DELAY_US = 2 * LIVENESS_STEP_US  # After sets in a turn, which had all that its relay holds.
+MAX_DELAY_LAPS = 2  # Of an answer, or of a retry after the lap in which a peer sends its sets.
+
+Steps = NDArray[np.int64]  # By owner: the step of its evidence, or -1.
+
+
+def list_steps(sets: list[LivenessSet]) -> Steps:
+    all_steps = np.full((len(sets), MAX_NODE_COUNT), -1)
+    for steps, item in zip(all_steps, sets, strict=True):
+        steps[item.span.start : item.span.stop] = item.step
+        for address, lag in item.exceptions:
+            steps[address] = item.step - lag if lag else -1
+    newest_steps: Steps = all_steps.max(axis=0)
+    return newest_steps
+
+
+def _has_gain(steps: Steps, known_steps: Steps, frame_step: int) -> bool:
+    known_steps = known_steps[: len(steps)]
+    has_gain = steps >= known_steps + RENEWAL_GAIN_STEPS
+    return bool((has_gain & (known_steps <= frame_step - RENEWAL_AGE_STEPS)).any())
+
+
+class Renewals:
+    """A newly heard owner starts a renewal from `delay_steps` after this node's first sets."""
+
+    def __init__(self, lap_us: int, rng: random.Random, delay_steps: int = 0) -> None:
+        self._first_age_steps = RENEWAL_AGE_STEPS - delay_steps
+        self._rng = rng
+        self._lap_us = lap_us
+        self._sent_steps: Steps | None = None
+        self._heard_steps: dict[int, Steps] = {}  # By repeater: what its sets have had.
+        self._retry_us = NEVER_US
+        self._retry_count = 0
+        self._answers_us: dict[int, int] = {}  # By sender of stale sets: when to answer it.
+        self._request_us = RENEWAL_AGE_STEPS * LIVENESS_STEP_US  # None is sent before this.
+        self.peers: set[int] = set()
+
+    def is_due(self, steps: Steps, frame_step: int, now_us: int) -> bool:
+        if (
+            self._is_answer_due(now_us)
+            or self._sent_steps is None
+            or _has_gain(steps, self._sent_steps, frame_step)
+        ):
+            return True
+        return now_us >= self._retry_us and any(
+            _has_gain(steps, self._heard_steps[peer], frame_step)
+            for peer in self.peers & self._heard_steps.keys()
+        )
+
+    def is_window_due(self, heard_us: list[int], now_us: int) -> bool:
+        """Return whether a radio that does not relay has an answer or a request to send."""
+        if (is_answer_due := self._is_answer_due(now_us)) or now_us < self._request_us:
+            return is_answer_due
+        stale_us = now_us - RENEWAL_AGE_STEPS * LIVENESS_STEP_US
+        # The timeout of an owner without evidence starts at the boot.
+        return now_us < GONE_TIMEOUT_US or any(
+            now_us - GONE_TIMEOUT_US < each < stale_us for each in heard_us
+        )
+
+    def note_heard_steps(
+        self, origin: FrameOrigin, known_steps: Steps, steps: Steps, now_us: int
+    ) -> None:
+        """`known_steps` is the sender's evidence, and `steps` this node's."""
+        frame_step = origin.time_us // LIVENESS_STEP_US
+        # In a cold start, an answer for each new owner would take the first renewal's airtime.
+        min_step = frame_step - min(now_us, GONE_TIMEOUT_US) // LIVENESS_STEP_US
+        if _has_gain(steps, known_steps.clip(min=min_step), frame_step):
+            self._answers_us.setdefault(origin.sender, now_us + self._draw_delay_us())
+        else:
+            self._answers_us.pop(origin.sender, None)
+        if origin.is_turn:
+            self._request_us = max(self._request_us, now_us + REQUEST_DELAY_US)
+
+    def note_sent_steps(self, steps: Steps, frame_step: int, now_us: int) -> None:
+        self._answers_us.clear()
+        self._request_us = max(self._request_us, now_us + LIVENESS_STEP_US)
+        if self._sent_steps is None:  # Readers count from their boot if they have no evidence.
+            self._sent_steps = np.full(MAX_NODE_COUNT, frame_step - self._first_age_steps)
+        is_first = _has_gain(steps, self._sent_steps, frame_step)
+        self._retry_count = 0 if is_first else self._retry_count + 1
+        has_retry = self._retry_count < MAX_RETRY_COUNT
+        interval_us = self._lap_us + self._draw_delay_us()
+        self._retry_us = now_us + interval_us if has_retry else NEVER_US
+        np.maximum(self._sent_steps, steps, out=self._sent_steps)
+
+    def note_repeater_steps(self, origin: FrameOrigin, steps: Steps) -> None:
+        """A radio seldom has the airtime to acknowledge a renewal."""
+        # A repeater counts an omitted owner from about its first sets.
+        first_step = origin.time_us // LIVENESS_STEP_US - self._first_age_steps
+        old_steps = self._heard_steps.get(origin.sender, first_step)
+        self._heard_steps[origin.sender] = np.where(steps < 0, old_steps, steps)
+
+    def _is_answer_due(self, now_us: int) -> bool:
+        return any(each <= now_us for each in self._answers_us.values())
+
+    def _draw_delay_us(self) -> int:
+        """Nodes that react to one frame would otherwise collide in every attempt."""
+        return self._rng.randrange(MAX_DELAY_LAPS * self._lap_us)

@@ -1,0 +1,213 @@
+"""When a limited relay sends a turn, and what the turn holds.
+
+A call for help, a stage of the sweep and a renewal may use the whole balance, and waiting records
+go along. Those start a turn of their own only from a higher balance, because each turn costs a
+preamble. Rows get only the airtime that would otherwise be lost. See `Priority`.
+"""
+
+from dataclasses import dataclass, field
+
+from cellmesh.protocol.access.backbone import Backbone
+from cellmesh.protocol.access.duty import AirtimeBudget, Priority
+from cellmesh.protocol.access.neighbours import Neighbours
+from cellmesh.protocol.access.slots import SlotGrid, SlotKind
+from cellmesh.protocol.access.turns import TurnScheduler
+from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.core.records import Key
+from cellmesh.protocol.sync.confirmations import ConfirmationExchange
+from cellmesh.protocol.sync.framing import Framer, OutgoingFrame
+from cellmesh.protocol.sync.limited.airtime import FrameAllowance
+from cellmesh.protocol.sync.limited.liveness import LimitedLiveness
+from cellmesh.protocol.sync.limited.queue import Rank, get_item_rank
+from cellmesh.protocol.sync.limited.relay import LimitedRelay
+from cellmesh.protocol.sync.limited.sweep import SWEEP_PERIOD_US, Stage, Sweep
+from cellmesh.protocol.sync.limited.turn_log import TurnLog
+from cellmesh.protocol.sync.queue import QueuedItem
+from cellmesh.protocol.sync.relay import REPAIR_FIRST_SHARE
+from cellmesh.protocol.sync.repair import Repair
+from cellmesh.protocol.wire.frame_codec import FrameBody
+from cellmesh.protocol.wire.frames import Item, Phase, Route
+
+# In intervals between whole turns:
+CLOCK_LAPS = 4
+ROUTE_LAPS = 3
+OVERDUE_LAPS = 2  # Without a turn for so long, waiting records need only the lower balance.
+SHORT_SET_BITS = 50  # Any turn has such a set.
+REQUEST_BITS = 60
+FILTER_RECORD_COUNT = 24
+FILTER_BITS = 200
+
+
+@dataclass
+class TurnBuilder:
+    _context: NodeContext
+    _grid: SlotGrid
+    _framer: Framer
+    _budget: AirtimeBudget
+    _neighbours: Neighbours
+    _backbone: Backbone
+    _scheduler: TurnScheduler
+    _liveness: LimitedLiveness
+    _repair: Repair
+    _confirmations: ConfirmationExchange
+    sweep: Sweep
+    log: TurnLog = field(default_factory=TurnLog)
+    needs_filter: bool = False  # This node has missed a turn that no relay will repeat.
+    _turn_us: int = DISTANT_PAST_US
+    _clock_us: int = DISTANT_PAST_US
+    _route_us: int = DISTANT_PAST_US
+    _parent: tuple[int | None, int] = (None, 0)  # The advertised one, and since when.
+    _is_resigning: bool = False  # In the last turn.
+
+    def build_turn(self, relay: LimitedRelay, slot: int, now_us: int) -> OutgoingFrame | None:
+        grid, budget, queue = self._grid, self._budget, relay.queue
+        airtime_us = grid.airtimes_us[SlotKind.TURN] + budget.turn_jitter_us
+        is_routine = budget.can_afford(airtime_us, Priority.ROUTINE, now_us)
+        frame = self._framer.create_frame(slot, self._needs_clock(is_routine, now_us))
+        body, allowance = frame.body, FrameAllowance(frame, budget, self._context.radio, now_us)
+        stage = self._find_stage(body, now_us) if queue.is_forwarding else None
+        header = self._list_header_items(body, slot, stage, is_routine, now_us)
+        header_bits = sum(map(body.count_bits, header))
+        items = queue.list_waiting_items(now_us)
+        call = items[0] if items and items[0].is_urgent else None
+        sets = self._liveness.build_sets(body, now_us)
+        sets_bits = sum(map(body.count_bits, sets))
+        needs_sets = is_routine or stage is not None or self._liveness.is_renewal_due(now_us)
+        is_due = needs_sets and allowance.can_afford(header_bits + sets_bits, Priority.CALL)
+        if call is not None:  # Evidence takes the airtime for which it waits only if that is old.
+            is_due &= now_us > self._turn_us + SWEEP_PERIOD_US
+            call_bits = body.count_bits(header[0]) + relay.count_item_bits(body, call)
+            is_due |= allowance.can_afford(call_bits, Priority.CALL)
+        if not (
+            is_due or (call is None and self._is_mail_due(relay, allowance, items, header_bits))
+        ):
+            return None
+        if stage is not None:
+            for key in self.log.list_last_keys() if stage == self.sweep.sent else ():
+                queue.note_loss(key)
+            self.sweep.note_sent_turn(stage, now_us)
+        allowance.limit_size(Priority.CALL)
+        body.add_item(header[0])
+        items = queue.list_waiting_items(now_us)
+        keys = relay.add_records(body, [each for each in items if each.is_urgent], now_us)
+        if needs_sets or sets_bits < SHORT_SET_BITS:
+            self._liveness.add_sets(body, sets, now_us)
+        for item in header[1:]:
+            if body.add_item(item) and isinstance(item, Route):
+                self._note_sent_route(item, now_us)
+        keys += self._fill_turn(relay, allowance, [x for x in items if not x.is_urgent], slot)
+        self.log.note_sent_turn(grid.count_slots(SlotKind.TURN, slot), keys)
+        budget.draw_turn_jitter()
+        self._turn_us, self._is_resigning = now_us, self._backbone.needs_children(now_us)
+        self._clock_us = now_us if frame.has_clock else self._clock_us
+        return frame
+
+    def _fill_turn(
+        self, relay: LimitedRelay, allowance: FrameAllowance, items: list[QueuedItem], slot: int
+    ) -> list[Key]:
+        """Add `items`, repair and rows, each from the balance of its priority; return the keys."""
+        body, now_us, queue = allowance.frame.body, allowance.now_us, relay.queue
+        is_routine = allowance.can_afford(body.free_bits, Priority.ROUTINE)
+        allowance.limit_size(priority := self._get_mail_priority())
+        if self.needs_filter and body.free_bits > FILTER_BITS:
+            self._repair.add_sweep(body, body.free_bits - FILTER_BITS, FILTER_RECORD_COUNT)
+            self.needs_filter = False
+        if is_repair_first := self._context.rng.random() < REPAIR_FIRST_SHARE:
+            relay.add_repair(body, False, now_us)
+        cells = [each for each in items if get_item_rank(each, now_us) is Rank.CELL]
+        mail = self._list_call_retries(relay, now_us)
+        mail += [each for each in items if get_item_rank(each, now_us) is not Rank.CELL]
+        reserved_bits = relay.acknowledgements.count_bits(body)
+        if not mail or relay.count_item_bits(body, mail[0]) + reserved_bits > body.free_bits:
+            reserved_bits = 0
+        body.free_bits -= reserved_bits
+        keys = relay.add_records(body, mail, now_us)
+        body.free_bits += reserved_bits
+        relay.add_acknowledgements(body)
+        self._repair.add_requests(body, 0, now_us, is_mail_only=True)
+        if mail and not keys:
+            return keys
+        allowance.limit_size(Priority.CELL if priority is Priority.TRANSIT else priority)
+        keys += relay.add_records(body, cells, now_us)
+        if not queue.list_waiting_items(now_us):
+            self._confirmations.fill_turn(body, now_us)
+            if not is_repair_first and (is_routine or priority is not Priority.TRANSIT):
+                relay.add_repair(body, is_routine, now_us)
+            allowance.limit_size(Priority.ROUTINE)
+            keys += relay.add_records(body, queue.list_waiting_items(now_us, False), now_us)
+            relay.add_due_rows(body, slot, now_us)
+            keys += relay.add_records(body, queue.list_repeats(now_us), now_us)
+        return keys
+
+    def _is_mail_due(
+        self,
+        relay: LimitedRelay,
+        allowance: FrameAllowance,
+        items: list[QueuedItem],
+        header_bits: int,
+    ) -> bool:
+        """Return whether the balance pays for all that waits, or for a whole turn of it."""
+        body, now_us = allowance.frame.body, allowance.now_us
+        idle_laps = (now_us - self._turn_us) / self._grid.turn_interval_us
+        size_bits = relay.acknowledgements.count_bits(body)
+        if idle_laps >= 1 and now_us >= self._repair.get_due_us(is_mail_only=True):
+            size_bits += REQUEST_BITS
+        retries = self._list_call_retries(relay, now_us)
+        for item in (*retries, *items):
+            size_bits += relay.count_item_bits(body, item) if size_bits < body.free_bits else 0
+        is_pressing = retries or idle_laps >= OVERDUE_LAPS
+        priority = self._get_mail_priority() if is_pressing else Priority.MAIL
+        return size_bits > 0 and allowance.can_afford(
+            header_bits + SHORT_SET_BITS + size_bits, priority
+        )
+
+    def _get_mail_priority(self) -> Priority:
+        """A sweep among repeaters takes two turns and their retries within a minute or two."""
+        has_sweep = self._context.is_repeater and len(self._grid.repeaters) > 1
+        return Priority.TRANSIT if has_sweep else Priority.LOCAL
+
+    def _list_call_retries(self, relay: LimitedRelay, now_us: int) -> list[QueuedItem]:
+        return relay.queue.list_unconfirmed_calls(now_us - self._grid.lap_us)
+
+    def _find_stage(self, body: FrameBody, now_us: int) -> Stage | None:
+        route = self._backbone.route
+        self.sweep.parent = None if route is None or self._backbone.is_root else route.parent
+        return self.sweep.find_due_stage(body.origin.time_us, now_us)
+
+    def _needs_clock(self, is_routine: bool, now_us: int) -> bool:
+        lap_count = 1 if is_routine else CLOCK_LAPS
+        return (
+            self._framer.has_lagging_neighbour
+            or now_us > self._clock_us + lap_count * self._grid.turn_interval_us
+            or not self._neighbours.list_relays(now_us)
+        )
+
+    def _list_header_items(
+        self, body: FrameBody, slot: int, stage: Stage | None, is_routine: bool, now_us: int
+    ) -> list[Item]:
+        """Return the turn report, and the route and the turn usage if they are due."""
+        report = self.log.build_report(self._grid.count_slots(SlotKind.TURN, slot))
+        if stage is not None:
+            is_late = stage.number < body.origin.time_us // SWEEP_PERIOD_US
+            report = report._replace(phase=stage.phase, is_late=is_late)
+        sweep = self.sweep
+        items: list[Item] = [report._replace(height=sweep.height, has_branches=sweep.has_branches)]
+        route, (parent, parent_us) = self._backbone.get_advertisement(now_us), self._parent
+        if route is not None and (
+            is_routine
+            or report.phase is Phase.DOWN  # It brings the root's tick.
+            or route.parent != parent
+            or now_us < parent_us + SWEEP_PERIOD_US
+            or now_us > self._route_us + ROUTE_LAPS * self._grid.turn_interval_us
+            or self._backbone.needs_advertisement(now_us)
+        ):
+            items.append(route)
+        if (is_resigning := self._backbone.needs_children(now_us)) or self._is_resigning:
+            items.append(self._scheduler.build_usage(slot, is_resigning, now_us))
+        return items
+
+    def _note_sent_route(self, route: Route, now_us: int) -> None:
+        self._backbone.note_advertisement(True, now_us)
+        self._route_us = now_us
+        if route.parent != self._parent[0]:
+            self._parent = (route.parent, now_us)

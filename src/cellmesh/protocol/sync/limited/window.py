@@ -1,0 +1,148 @@
+"""The records in a limited node's windows. An echo may take minutes, so each has a retry timer."""
+
+from functools import cached_property
+from typing import NamedTuple
+
+from cellmesh.protocol.core.records import (
+    REVOCATION,
+    Cell,
+    Key,
+    Message,
+    Record,
+    is_end,
+    is_urgent,
+)
+from cellmesh.protocol.effects import Purpose
+from cellmesh.protocol.sync.limited.queue import get_rank, is_relay_cell
+from cellmesh.protocol.sync.offers import Offers
+from cellmesh.protocol.sync.relay import create_update
+from cellmesh.protocol.sync.window import Window
+from cellmesh.protocol.wire.frame_codec import FrameBody
+
+CARRIER_DELAY_LAPS = 3  # Of the interval between turns. The owner has had three attempts by then.
+MAX_RETRY_LAPS = 2  # Of the same.
+MAX_ATTEMPT_COUNT = 8  # The interval grows no further.
+MAX_JITTER = 1.5
+
+
+def is_pressing(record: Record) -> bool:
+    """Return whether `record` is a call for help, or must precede a change of the network key."""
+    return is_urgent(record) or (isinstance(record, Cell) and record.kind == REVOCATION)
+
+
+class _Attempt(NamedTuple):
+    record: Record
+    number: int
+    retry_us: int
+
+
+class LimitedOffers(Offers):
+    """An offer is sent once. The next filter that lacks its record renews it."""
+
+    def note_overheard_record(self, record: Record, is_relay: bool, now_us: int) -> None:
+        is_early = is_end(record) or is_pressing(record)
+        delay_us = 0 if is_early else CARRIER_DELAY_LAPS * self._grid.turn_interval_us
+        if not is_relay:
+            self._add_record(record, delay_us + self._grid.spread_us, now_us)
+
+    def note_repeated_record(self, record: Record, now_us: int) -> None:
+        """Take another radio's send. Where echoes take minutes, all holders would join in."""
+        if offer := self._records.get(record.key):
+            self.remove_record(record.key)
+            self.note_overheard_record(offer[0], False, now_us)
+
+    def expire_records(self, now_us: int) -> None:
+        """An offer may wait for airtime for longer than the usual timeout."""
+
+
+class LimitedWindow(Window):
+    @cached_property
+    def _attempts(self) -> dict[Key, _Attempt]:
+        return {}
+
+    def has_due_records(self, is_relay: bool, now_us: int) -> bool:
+        return bool(self.list_due_records(is_relay, now_us))
+
+    def has_backlog(self, now_us: int) -> bool:
+        """A window is as long as a turn, so no backlog makes a radio relay."""
+        return False
+
+    def add_reservation(self, body: FrameBody, now_us: int) -> None:
+        """Windows are mostly idle, and a grant would cost a relay a turn."""
+
+    def add_records(self, body: FrameBody, now_us: int) -> None:
+        """Records need the balance of their priority, so only `add_due_records` adds them."""
+
+    def count_attempts(self, record: Record) -> int:
+        attempt = self._attempts.get(record.key)
+        return attempt.number if attempt and attempt.record == record else 0
+
+    def list_due_records(self, is_relay: bool, now_us: int) -> list[Record]:
+        """Return them in the order of their sends. A relay sends its own in turns."""
+        pending = self._state.unacknowledged
+        if (is_relay and not self._state.is_ended) or not (
+            pending or now_us >= self._offers.due_us
+        ):
+            return []
+        records = [
+            each
+            for key, each in pending.items()
+            if not self.count_attempts(each) or now_us >= self._attempts[key].retry_us
+        ]
+        records += [x for x, _ in self._offers.list_due_records(now_us) if x.key not in pending]
+        owners = {each.owner for each in records if isinstance(each, Message) and each.is_urgent}
+        return sorted(
+            (each for each in records if not is_relay_cell(each)),
+            key=lambda each: (
+                not (is_pressing(each) or (isinstance(each, Message) and each.owner in owners)),
+                not self._offsets.get(each.key),
+                get_rank(each),
+            ),
+        )
+
+    def add_due_records(
+        self, body: FrameBody, records: list[Record], slot_bits: int, now_us: int
+    ) -> None:
+        """Only a record above `slot_bits` is fragmented. If the first does not fit, none does."""
+        for key in self._attempts.keys() - self._state.unacknowledged.keys():
+            del self._attempts[key]
+        jitter, blocked_owners = self._context.rng.uniform(1, MAX_JITTER), set()
+        for record in records:
+            is_message = isinstance(record, Message)
+            if is_message and record.owner in blocked_owners:
+                continue
+            if self._add_last_part(body, record, slot_bits):
+                self._note_send(record, jitter, now_us)
+            elif record is records[0]:
+                break
+            elif is_message:
+                blocked_owners.add(record.owner)
+
+    def _add_last_part(self, body: FrameBody, record: Record, slot_bits: int) -> bool:
+        """Add `record` or its next fragment; return whether that completes it."""
+        update, offset = create_update(self._state, record), self._offsets.get(record.key, 0)
+        purpose = None if record.key in self._state.unacknowledged else Purpose.REPAIR
+        if not body.add_item(update, purpose):
+            if body.count_bits(update) <= slot_bits or not (
+                fragment := self._fragmenter.add_fragment(body, update, offset, purpose)
+            ):
+                return False
+            if (offset := fragment.offset + len(fragment.data)) < fragment.size_bytes:
+                self._offsets[record.key] = offset
+                return False
+        self._offsets.pop(record.key, None)
+        return True
+
+    def _note_send(self, record: Record, jitter: float, now_us: int) -> None:
+        grid, count = self._grid, self.count_attempts(record)
+        if record.key not in self._state.unacknowledged:
+            self._offers.remove_record(record.key)
+            return
+        if self._state.is_ended:
+            interval_us = grid.round_us
+        elif is_pressing(record):
+            interval_us = min(grid.round_us * 2**count, grid.turn_interval_us)
+        else:
+            interval_us = min(2 * grid.lap_us * 3**count, MAX_RETRY_LAPS * grid.turn_interval_us)
+        retry_us = now_us + round(jitter * interval_us)
+        self._attempts[record.key] = _Attempt(record, min(count + 1, MAX_ATTEMPT_COUNT), retry_us)
