@@ -78,6 +78,13 @@ def test_echo_of_a_later_window_repeats_the_earlier_one_at_once(sender):
     assert [sender.play_round() for _ in range(2)] == [[first.number], [third.number]]
 
 
+def test_turn_of_the_nearest_repeater_without_the_echo_repeats_the_window(sender):
+    first, *_ = start_backlog(sender, 22)
+    assert sender.play_round() == [first.number]
+    sender.window.note_turn(STRONG_MARGIN_DB, sender.node.now_us + sender.grid.round_us // 2)
+    assert sender.play_round() == [first.number]
+
+
 def test_echo_of_an_earlier_window_ends_the_backoff(sender):
     messages = start_backlog(sender, 22)
     for _ in range(3):

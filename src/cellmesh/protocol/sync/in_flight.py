@@ -73,15 +73,16 @@ class InFlightRecords:
             MIN_LOADED_ROUNDS * self._grid.round_us,
             _compute_share(margin_db, MARGIN_RANGE_DB) * self._grid.lap_us,
         )
-        timeout_us = min(
-            self._compute_load_timeout_us(now_us), weak_timeout_us, now_us - self._near_turn_us
-        )
+        timeout_us = min(self._compute_load_timeout_us(now_us), weak_timeout_us)
         return self._is_sent_within(record, timeout_us, now_us)
 
     def _is_sent_within(self, record: Record, duration_us: float, now_us: int) -> bool:
+        """A near turn since then would have had the echo."""
         sent, sent_us = self._sends.get(record.key, (None, DISTANT_PAST_US))
         jitter_us = self._grid.round_us // 10  # Windows are not exactly whole rounds apart.
-        return sent == record and now_us + jitter_us < sent_us + duration_us
+        return (
+            sent == record and max(now_us + jitter_us - duration_us, self._near_turn_us) < sent_us
+        )
 
     def _compute_load_timeout_us(self, now_us: int) -> float:
         since_us = now_us - LOAD_ROUNDS * self._grid.round_us
