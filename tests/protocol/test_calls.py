@@ -6,7 +6,16 @@ import pytest
 
 from cellmesh.protocol.calls import unpack_call
 from cellmesh.protocol.core.call_log import MAX_ENDED_CALL_COUNT
-from cellmesh.protocol.core.records import CALL_LOG, EMERGENCY, MEMBER, STATUS, Cell
+from cellmesh.protocol.core.records import (
+    CALL_LOG,
+    EMERGENCY,
+    IDENTITY,
+    MEMBER,
+    POSITION,
+    STATUS,
+    TELEMETRY,
+    Cell,
+)
 from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.effects import CellAcknowledged
 from cellmesh.protocol.values import PLACE_KINDS, WriteRefusedError
@@ -164,6 +173,38 @@ def test_walk_in_is_acknowledged_only_by_a_holder_of_its_identity(dee, kind):
     state.note_held_elsewhere(identity, rebooted_holder)
     assert not state.has_pending_call
     assert state.unacknowledged == {}
+
+
+@pytest.mark.parametrize(
+    ("kind", "value"),
+    [(STATUS, "at the gate"), (IDENTITY, "Dee"), (POSITION, (1, 2)), (TELEMETRY, 0)],
+)
+@pytest.mark.parametrize("is_adopted", [False, True])
+def test_every_cell_of_a_walk_in_needs_a_holder_of_its_identity(dee, kind, value, is_adopted):
+    dee.state.write_cell(kind, value, dee.now_us)
+    cell = dee.get_cell(dee, kind)
+    if is_adopted:
+        dee.wipe().merge_records(cell)
+    state, identity = dee.state, dee.get_cell(dee, MEMBER)
+    for record, holder in ((identity, (1, 10)), (cell, (2, 20))):
+        dee.timeline.advance(600)
+        state.note_contact(*holder, dee.now_us, dee.now_us)
+        state.note_held_elsewhere(record, holder)
+    assert dee.take_events(CellAcknowledged) == []
+    assert state.unacknowledged[identity.key] == identity
+    state.note_held_elsewhere(identity, (2, 20))
+    assert [each.copy.kind for each in dee.take_events(CellAcknowledged)] == [kind]
+
+
+def test_position_of_a_walk_in_waits_for_the_echo_of_a_holder_in_range(dee):
+    state = dee.state
+    state.note_contact(1, 10, dee.now_us, dee.now_us)
+    state.note_held_elsewhere(dee.get_cell(dee, MEMBER), (1, 10))
+    dee.write_position(45.1)
+    state.note_held_elsewhere(dee.get_cell(dee, POSITION), (2, 20))
+    assert (dee.take_events(CellAcknowledged), state.unacknowledged) == ([], {})
+    state.note_held_elsewhere(dee.get_cell(dee, POSITION), (1, 10))
+    assert len(dee.take_events(CellAcknowledged)) == 1
 
 
 @pytest.mark.parametrize("is_first_cleared", [False, True])

@@ -17,15 +17,22 @@ import msgspec
 
 from cellmesh.protocol.calls import unpack_call
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US, NodeContext
-from cellmesh.protocol.core.call_log import is_ended_by
+from cellmesh.protocol.core.call_log import is_ended_by, is_known_ended
+from cellmesh.protocol.core.call_receipts import list_last_end_receipts
 from cellmesh.protocol.core.clock import MILLISECOND_US, WALL_MARGIN_US, MeshClock
+from cellmesh.protocol.core.displaced_places import is_other_place
 from cellmesh.protocol.core.overwrites import (
+    DISK_TAG_COUNT,
     ProvisionalWrite,
+    add_disk_tag,
     create_overwrite_receipt,
+    has_full_receipt_ring,
     is_overwritten,
+    may_be_overwritten,
 )
 from cellmesh.protocol.core.records import (
     CLIENT_KINDS,
+    DISPLACED_KINDS,
     EMERGENCY,
     END,
     LOSS,
@@ -51,6 +58,8 @@ from cellmesh.protocol.core.write_times import (
     get_write_time_ms,
 )
 from cellmesh.protocol.effects import CellAcknowledged, CellStored
+from cellmesh.protocol.places import DELETED_PLACE, have_same_id
+from cellmesh.protocol.values import PLACE_KINDS
 
 OWN_KEY_PREFIX = "own/"
 UNSET_WALL_US = 0
@@ -75,10 +84,21 @@ class OwnCell(msgspec.Struct, array_like=True):
     write_time_ms: int = 0  # Of a text cell, if a wall clock dates it or a predecessor.
     is_adopted: bool = False  # It is from another node, and no client has written it on this disk.
     is_contested: bool = False  # Nothing dates it, and it has displaced a version of another disk.
+    # Of a place that this disk has put into its cell: it has seen no other place above this stamp.
+    seen_stamp: int | None = None
+    source_kind: int | None = None  # Of a moved place that no client has written since.
+    disk_tag: int | None = None  # See `overwrites.py`.
 
 
 def _get_unit_ms(kind: int) -> int:
     return TICK_MS if kind in ROW_KINDS else SECOND_MS
+
+
+def _find_seen_stamp(old: OwnCell | None, value: str) -> int | None:
+    """Return the `seen_stamp` of a place cell in which `value` replaces `old`."""
+    if old is None:
+        return 0
+    return old.stamp if is_other_place(old.value, value) else old.seen_stamp
 
 
 class Owner:
@@ -114,11 +134,12 @@ class Owner:
 
     def is_readable(self, kind: int) -> bool:
         own = self._own[kind]
-        return not (own.is_adopted or own.is_contested or self._is_overwritten(kind))
+        is_recovered = own.is_adopted or own.source_kind is not None
+        return not (is_recovered or own.is_contested or self._is_overwritten(kind))
 
     def list_pending_cells(self) -> list[Cell]:
-        """Return what no other node is known to hold, except row cells and earlier boots' ends."""
-        kinds = [kind for kind in self._own if self.is_pending(kind) and kind not in ROW_KINDS]
+        """Return what no other node is known to hold, except earlier boots' ends."""
+        kinds = filter(self.is_pending, self._own)
         cells = filter(None, (self.get_cell(k) for k in kinds if k not in self.copied_cells))
         return [each for each in cells if each.kind != END or self.is_ended or each.value is None]
 
@@ -151,7 +172,12 @@ class Owner:
             inherited_ms = old.write_time_ms + 1 if old and old.write_time_ms else 0
             if wall_us != UNSET_WALL_US or inherited_ms > stamp:
                 own.write_time_ms = max(wall_us // MILLISECOND_US, inherited_ms)
-        session_id, write_count = self._context.session_id, 1
+        if kind in PLACE_KINDS:
+            own.seen_stamp = _find_seen_stamp(old, value)
+        own.disk_tag = old.disk_tag if old else None
+        if own.disk_tag is None and wall_us == UNSET_WALL_US and kind in CLIENT_TEXT_KINDS:
+            own.disk_tag = self._context.session_id % DISK_TAG_COUNT
+        session_id, write_count = add_disk_tag(self._context.session_id, own.disk_tag), 1
         if old and (write := old.provisional_write):
             self._publish_receipt(create_overwrite_receipt(self._address, kind, write, stamp))
             write_count += write.write_count * (write.session_id == session_id)
@@ -161,9 +187,9 @@ class Owner:
             own.provisional_write = ProvisionalWrite(session_id, write_count)
         return self._set_cell(kind, own, now_us, False)
 
-    def report_loss(self, stamp: int, now_us: int) -> None:
-        """Publish that own messages up to `stamp` may be lost. The stamp is no time of a write."""
-        self._set_cell(LOSS, OwnCell(stamp, None, stamp, True, None), now_us, False)
+    def report_loss(self, stamp: int, intact_stamp: int | None, now_us: int) -> None:
+        """Publish that own messages above `intact_stamp` and up to `stamp` may be lost."""
+        self._set_cell(LOSS, OwnCell(stamp, intact_stamp, stamp, True, None), now_us, False)
 
     def end_session(self, now_us: int) -> None:
         min_stamp = 1 + max((own.stamp for own in self._own.values()), default=0)
@@ -183,13 +209,35 @@ class Owner:
                 self._restamp_cell(kind, cell.stamp + 1)
         else:
             self._undated_kinds.discard(kind)
-            is_pending = is_urgent(cell) and MEMBER in self._own  # See `identity_holders.py`.
+            is_pending = kind in CLIENT_KINDS and MEMBER in self._own  # See `identity_holders.py`.
             adopted = OwnCell(cell.stamp, cell.value, cell.stamp, is_pending, None, is_adopted=True)
+            adopted.disk_tag = own.disk_tag if own else None
             if kind in CLIENT_TEXT_KINDS:
                 adopted.write_time_ms = get_write_time_ms(self._store, cell)
             self._set_cell(kind, adopted, DISTANT_PAST_US, True)
             if kind in CLIENT_KINDS and not is_pending:
                 self._context.emit_event(CellAcknowledged(create_copy(self._context.network, cell)))
+
+    def move_place(self, displaced: Cell, now_us: int) -> None:
+        """Take a version that readers have replaced. If it is unseen, give it a cell of its own.
+
+        A later one of the same cell, also a deletion, replaces it there.
+        """
+        source_kind, value = PLACE_KINDS[DISPLACED_KINDS.index(displaced.kind)], displaced.value
+        source = self._own.get(source_kind)
+        if source is None or source.seen_stamp is None or displaced.stamp <= source.seen_stamp:
+            return
+        source.seen_stamp = displaced.stamp
+        self._context.store_record(f"{OWN_KEY_PREFIX}{source_kind}", source)
+        if (kind := self._find_target_kind(source_kind, value)) is None:
+            return
+        old = self._own.get(kind)
+        stamp = max(self._clock.compute_stamp(now_us, SECOND_MS), old.stamp + 1 if old else 0)
+        own = OwnCell(stamp, value, stamp, True, None, source_kind=source_kind)
+        own.seen_stamp = _find_seen_stamp(old, value)
+        self._boot_writes_us.pop(kind, None)
+        self._undated_kinds.discard(kind)
+        self._set_cell(kind, own, DISTANT_PAST_US, False)
 
     def acknowledge_cell(self, cell: Cell) -> None:
         """No node can show a walk-in's cells without its identity, so they wait for that."""
@@ -250,8 +298,33 @@ class Owner:
             min(mesh_us, now_us + offset_us) // TICK_US,
             (self.get_cell(POSITION), self.get_cell(TELEMETRY)),
             (written_us[POSITION][address] + offset_us, written_us[TELEMETRY][address] + offset_us),
-            compute_row_hash(self._store.list_text_cells(address)) if form is Form.FULL else 0,
+            self._compute_row_hash() if form is Form.FULL else 0,
         )
+
+    def _find_target_kind(self, source_kind: int, value: str) -> int | None:
+        """A cell with a deletion goes before an empty one, which may hide another unseen place."""
+        places = {kind: own for kind, own in self._own.items() if kind in PLACE_KINDS}
+        kinds = [kind for kind, own in places.items() if own.source_kind == source_kind]
+        if value != DELETED_PLACE and not any(
+            have_same_id(x.value, value) for x in places.values()
+        ):
+            kinds += sorted(kind for kind, own in places.items() if own.value == DELETED_PLACE)
+            kinds += (kind for kind in PLACE_KINDS if kind not in places)
+        return next(iter(kinds), None)
+
+    def _is_guess(self, kind: int) -> bool:
+        """An undated value wins as that of the present disk, unless its receipt may be evicted."""
+        own = self._own[kind]
+        if own.is_contested and (write := own.provisional_write):
+            return may_be_overwritten(self._store, self._address, kind, write)
+        return own.is_adopted
+
+    def _compute_row_hash(self) -> int:
+        texts = self._store.list_text_cells(self._address)
+        if LOSS not in self._own:
+            return compute_row_hash(texts)
+        kinds = [each.kind for each in texts if each and self._is_guess(each.kind)]
+        return compute_row_hash(texts, kinds)
 
     def _build_end_value(self, now_us: int) -> tuple[Any, ...]:
         """The notice must fit into a report, so it omits an old cell that another node holds."""
@@ -288,11 +361,25 @@ class Owner:
             call, heard = unpack_call(own.value), unpack_call(cell.value)
             if call and heard and call.session_id == heard.session_id and call.number:
                 return call != heard and is_ended_by(heard, call)
+            if not is_urgent(cell) and self._has_uncleared_call(own):
+                return True
         if own.write_time_ms and not own.is_adopted:
             heard_ms = get_write_time_ms(self._store, cell)
             if own.write_time_ms > heard_ms + WRITE_TIME_TOLERANCE_MS:
                 return True
         return cell.kind in self._undated_kinds or cell.stamp < (own.max_stamp or own.stamp)
+
+    def _has_uncleared_call(self, own: OwnCell) -> bool:
+        """Return whether `own` is a call that the disk of a heard clear has provably not ended.
+
+        A clear travels with its disk's last end receipts, and its last three overwrite receipts.
+        """
+        store, address, call = self._store, self._address, unpack_call(own.value)
+        if not (call and call.is_active and call.number) or is_known_ended(store, address, call):
+            return False
+        has_all_receipts = not has_full_receipt_ring(store, address, EMERGENCY)
+        is_unreplaced = own.provisional_write is not None and has_all_receipts
+        return is_unreplaced or not list_last_end_receipts(store, address)
 
     def _awaits_receipt(self, kind: int, own: OwnCell, now_us: int) -> bool:
         """Rows have no attachments, so a holder of a later row cell may lack the receipts."""

@@ -123,6 +123,11 @@ class Relay:
         self.coverage = Coverage(context, grid, state.store)
         self.rows = RowSelector(context, grid, state, self.coverage)
 
+    @property
+    def is_busy_leaf(self) -> bool:
+        """It takes turns for its own backlog, and leaves all other records to the repeaters."""
+        return self.is_leaf and len(self._state.unacknowledged) >= OWN_RECORD_COUNT
+
     def has_backlog(self) -> bool:
         """A repeater's radios also wait for the messages that all its peers already hold."""
         return self.queue.has_backlog() or (
@@ -185,6 +190,10 @@ class Relay:
         store, queue = self._state.store, self.queue
         if not (topics := list_topics(record)):
             return
+        if self.is_busy_leaf and not (
+            record.key in self._state.unacknowledged or is_urgent(record)
+        ):
+            return
         created_us = now_us if isinstance(record, Receipt) else store.get_created_us(record)
         settled_us = now_us + self._grid.spread_us
         for topic in (topics[0], ALL_TOPIC):
@@ -241,9 +250,13 @@ class Relay:
 
     def add_urgent_records(self, body: FrameBody, now_us: int) -> None:
         """They go by exposure alone: in a round robin of owners, a call would yield to all."""
-        items = [item for item in chain(*self.queue.list_due_items(now_us)) if item.is_urgent]
+        items = [item for item in chain(*self.queue.list_due_items(now_us)) if self._is_first(item)]
         items.sort(key=lambda item: (is_bulletin(item.record), item.exposure))
         self._add_items(body, items, 0)
+        # A relay that stops has one or two turns left, and no other node has its notice.
+        end = self._state.unacknowledged.get((self._context.address, END))
+        if end is not None and is_end(end):
+            body.add_item(create_update(self._state, end))
 
     def add_bulletins(self, body: FrameBody, now_us: int) -> None:
         """Add the new and the requested ones, and whole if they fit.
@@ -280,7 +293,7 @@ class Relay:
         self._repeat_ends(now_us)
         added_records = [each.content for each in body.items if isinstance(each, Update)]
         fresh_items, answers = (
-            [item for item in items if not (item.is_urgent or item.record in added_records)]
+            [item for item in items if not (self._is_first(item) or item.record in added_records)]
             for items in self.queue.list_due_items(now_us)
         )
         repeats = [item for item in fresh_items if item.is_repeat] if answers else []
@@ -328,6 +341,11 @@ class Relay:
         # A frame would not shorten a backlog, and would keep this relay from receiving radios.
         return 0 < len(items) == len(body.items) and not self.grants.is_contended(now_us)
 
+    def _is_first(self, item: QueuedItem) -> bool:
+        """In a small mesh, few readers lack a call after a message's exposure. It then waits."""
+        is_spread = item.is_repeat and item.exposure >= MESSAGE_EXPOSURE
+        return item.is_urgent and not (is_spread and self._grid.is_small)
+
     def _add_repair(
         self, body: FrameBody, answers: list[QueuedItem], due_bits: int, is_idle: bool, now_us: int
     ) -> None:
@@ -347,6 +365,8 @@ class Relay:
         )
         repair.summarizer.add_splits(body, int(body.free_bits * (1 - REQUEST_SHARE)))
         if are_answers_first and (self.is_leaf or any(item.demand > 0 for item in mail[1:])):
+            if self._grid.is_small and not self.is_leaf:  # A call or a roster change may wait.
+                repair.summarizer.add_summaries(body, [CELLS_TOPIC], 1, 1, now_us)
             return
         summary_count, min_score = (IDLE_SUMMARY_COUNT, 0.25) if is_idle else (1, 1.0)
         if self.queue.has_parallel_paths() and not is_idle:

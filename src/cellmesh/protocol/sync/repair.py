@@ -27,7 +27,7 @@ from cellmesh.protocol.core.gaps import IDENTITY_NUMBERS, MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.recipients import list_recipients, map_recipient_names
-from cellmesh.protocol.core.records import MEMBER, Message, Record, is_ring_ahead
+from cellmesh.protocol.core.records import FORK, LOSS, MEMBER, Message, Record, is_ring_ahead
 from cellmesh.protocol.core.rows import TICK_US
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.provisioning import Member
@@ -148,7 +148,7 @@ class Repair:
         """Return when the next request is due."""
         due_us = min(self._requests_due_us.values())[0] if self._requests_due_us else NEVER_US
         for topic, topic_us in self._topics_due_us.items():
-            if topic_us < due_us and (topic >= 0 or not is_mail_only):
+            if topic_us < due_us and (self._is_mail(topic) or not is_mail_only):
                 due_us = topic_us
         return due_us if due_us > self.held_until_us else self.held_until_us
 
@@ -159,7 +159,9 @@ class Repair:
             self.unprompted_records += self.custody.take_messages(reception.origin.sender)
         range_count = len(item.bounds) - 1
         # A relay finds all its differences in the topic of all records.
-        shared_topics = (ALL_TOPIC if self.is_relay else CELLS_TOPIC, *ROW_TOPICS)
+        shared_topics = {ALL_TOPIC if self.is_relay else CELLS_TOPIC, *ROW_TOPICS}
+        if self._grid.is_small:  # A backlog of messages would delay a cell.
+            shared_topics.add(CELLS_TOPIC)
         for index, topic in enumerate(item.topics):
             if topic in shared_topics or topic in self._own_topics:
                 hashes = item.hashes[index : index + range_count]
@@ -264,7 +266,8 @@ class Repair:
                 del self._ring_proofs[sender]
         item_count = len(body.items)
         for sender, item in list(self._forwarded_requests.items()):
-            if not self.is_relay or body.add_item(item, None, reserved_bits):
+            item = self._remove_held_numbers(item)
+            if not (self.is_relay and item.numbers) or body.add_item(item, None, reserved_bits):
                 del self._forwarded_requests[sender]
         senders = sorted(self._requests_due_us, key=self._requests_due_us.__getitem__)
         senders = [each for each in senders if self._requests_due_us[each][0] <= now_us]
@@ -273,7 +276,7 @@ class Repair:
         due_us = self._topics_due_us
         # A topic that has waited for a lap goes first, so that mail cannot starve it.
         for topic in sorted(due_us, key=lambda each: due_us[each] + (each < 0) * self._grid.lap_us):
-            if due_us[topic] <= now_us and (topic >= 0 or not is_mail_only):
+            if due_us[topic] <= now_us and (self._is_mail(topic) or not is_mail_only):
                 self._add_filters(body, topic, reserved_bits, now_us)
         self.unanswered_count += len(body.items) > item_count
 
@@ -317,6 +320,15 @@ class Repair:
         start = split_range(entries, 0, end, [record_count])[-1]
         entries = [each for each in entries if each.key >= start]
         self._add_filter(body, Filter(ALL_TOPIC, start, end, 0, 0), entries, reserved_bits)
+
+    def _remove_held_numbers(self, item: MissingMessages) -> MissingMessages:
+        """Neighbours would answer for those too. After a lost disk, a number may be ambiguous."""
+        store = self._state.store
+        if store.cells[LOSS][item.sender] or store.cells[FORK][item.sender]:
+            return item
+        held = item.select_messages(store.rings.get(item.sender, {}))
+        numbers = set(item.numbers) - {each.number for each in held if each.body is not None}
+        return item._replace(numbers=tuple(sorted(numbers)))
 
     def _claim_forwarding(self, item: MissingMessages, numbers: set[int], now_us: int) -> bool:
         """Return whether to repeat a relay's request, of which this node lacks `numbers`.
@@ -372,6 +384,10 @@ class Repair:
                 found = [each for each in found if each not in overlaps]
                 found.append(Difference(start, end, digest, request_count))
         return found
+
+    def _is_mail(self, topic: int) -> bool:
+        """Return whether a radio repeats its requests for `topic`, and may take a window."""
+        return topic >= 0 or (topic == CELLS_TOPIC and self._grid.is_small)
 
     def _is_premature(self, topic: int, now_us: int) -> bool:
         """Return whether differences in `topic` would recur, or would only be apparent.
@@ -469,7 +485,7 @@ class Repair:
             if compute_digest(index.list_entries(topic, *each[:2])) == each.digest
             and not self._is_premature(topic, now_us)
         ]
-        repeats, needs_window = [], False
+        repeats, needs_window, is_mail = [], False, self._is_mail(topic)
         while differences:
             # One filter of adjacent ranges is shorter than two.
             for count in range(len(differences), 0, -1):
@@ -490,8 +506,8 @@ class Repair:
                 elif not body.add_item(item, None, reserved_bits):
                     break
                 # Among few relays windows are mostly idle, and one holds a filter of 70 records.
-                needs_window = topic >= 0 and self._offers.relay_count < MAX_SPARSE_COUNT
-            for each in differences[:count] if topic >= 0 and not self.is_relay else ():
+                needs_window = is_mail and self._offers.relay_count < MAX_SPARSE_COUNT
+            for each in differences[:count] if is_mail and not self.is_relay else ():
                 if each.request_count + 1 < MAX_REQUEST_COUNT:
                     repeats.append(each._replace(request_count=each.request_count + 1))
             del differences[:count]

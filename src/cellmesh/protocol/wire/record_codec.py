@@ -9,6 +9,7 @@ from cellmesh.protocol.core.recipients import (
 from cellmesh.protocol.core.records import (
     CALL_LOG,
     CHAIN_ID_BITS,
+    DISPLACED_KINDS,
     EMERGENCY,
     END,
     FORK,
@@ -114,7 +115,7 @@ def _write_kind(writer: BitWriter, kind: int) -> None:
 
 
 def _read_kind(reader: BitReader) -> int:
-    code = reader.read_unsigned(1, PLACE_KINDS[-1])
+    code = reader.read_unsigned(1, DISPLACED_KINDS[-1])
     if KIND_COUNT <= code < PLACE_KINDS.start:
         raise MalformedFrameError(f"no cell has kind={code}")
     return (code + END) % ROTATED_KIND_COUNT if code < ROTATED_KIND_COUNT else code
@@ -130,7 +131,7 @@ def write_value(writer: BitWriter, kind: int, value: Any) -> None:
         writer.write_signed(temperature_c - TYPICAL_TEMPERATURE_C, 4)
     elif kind == FORK:
         writer.write_bits(value, SESSION_ID_BITS)
-    elif kind != LOSS:
+    else:
         write_text(writer, value)
 
 
@@ -143,8 +144,8 @@ def read_value(reader: BitReader, kind: int) -> Any:
         if battery_percent > 100 or not MIN_TEMPERATURE_C <= temperature_c <= MAX_TEMPERATURE_C:
             raise MalformedFrameError(f"{battery_percent=} or {temperature_c=} is out of range")
         return pack_telemetry(battery_percent, temperature_c)
-    if kind in (FORK, LOSS):
-        return reader.read_bits(SESSION_ID_BITS) if kind == FORK else None
+    if kind == FORK:
+        return reader.read_bits(SESSION_ID_BITS)
     return read_text(
         reader, MAX_DISPLAY_NAME_SIZE_BYTES if kind == IDENTITY else MAX_STATUS_SIZE_BYTES
     )
@@ -156,12 +157,15 @@ def _write_cell(writer: BitWriter, network: Network, cell: Cell, context: Record
     _write_stamp(writer, cell.stamp, context.time_ms)
     if cell.kind in MEMBERSHIP_KINDS:
         write_membership(writer, network, cell)
-    elif cell.kind in PLACE_KINDS:
+    elif cell.kind in PLACE_KINDS or cell.kind in DISPLACED_KINDS:
         write_place(writer, network, cell.value)
     elif cell.kind == EMERGENCY:
         write_call(writer, cell.value, context.session_id)
     elif cell.kind == CALL_LOG:
         write_call_log(writer, cell.value, cell.stamp)
+    elif cell.kind == LOSS:
+        if writer.write_flag(cell.value is not None):
+            _write_stamp(writer, cell.value, cell.stamp)
     elif cell.kind == END:
         if not writer.write_flag(cell.value is not None):
             return
@@ -181,12 +185,14 @@ def _read_cell(reader: BitReader, network: Network, context: RecordContext) -> C
     stamp = _read_stamp(reader, context.time_ms)
     if kind in MEMBERSHIP_KINDS:
         return Cell(owner, kind, stamp, read_membership(reader, network, kind))
-    if kind in PLACE_KINDS:
+    if kind in PLACE_KINDS or kind in DISPLACED_KINDS:
         return Cell(owner, kind, stamp, read_place(reader, network))
     if kind == EMERGENCY:
         return Cell(owner, kind, stamp, read_call(reader, context.session_id))
     if kind == CALL_LOG:
         return Cell(owner, kind, stamp, read_call_log(reader, stamp))
+    if kind == LOSS:
+        return Cell(owner, kind, stamp, _read_stamp(reader, stamp) if reader.read_flag() else None)
     if kind != END:
         return Cell(owner, kind, stamp, read_value(reader, kind))
     if not reader.read_flag():
