@@ -111,6 +111,22 @@ class ItemGenerator:
         checks = self._draw_tuple(lambda: self._rng.getrandbits(frames.SENDER_CHECK_BITS), 0, 24)
         return frames.TurnUsage(claims, checks, bool(self._rng.getrandbits(1)))
 
+    def _draw_link_checks(self):
+        checks = self._draw_tuple(lambda: self._rng.getrandbits(frames.SENDER_CHECK_BITS), 0, 60)
+        return frames.LinkChecks(checks)
+
+    def _draw_weak_reader_marker(self):
+        return frames.WeakReaderMarker()
+
+    def _draw_turn_report(self):
+        ages = {1 + each for each in self._draw_tuple(self._draw_integer)}
+        phase = self._rng.choice(list(frames.Phase))
+        is_late = phase is frames.Phase.DOWN and self._rng.random() < 0.5
+        tree_fields = self._draw_integer(), self._rng.random() < 0.5
+        return frames.TurnReport(
+            self._draw_integer(), tuple(sorted(ages)), phase, is_late, *tree_fields
+        )
+
     def _draw_congestion(self):
         return frames.Congestion()
 
@@ -118,7 +134,7 @@ class ItemGenerator:
         return frames.CallMarker()
 
     def _draw_peer_marker(self):
-        return frames.PeerMarker()
+        return frames.PeerMarker(self._rng.choice((None, self._rng.randrange(MAX_NODE_COUNT))))
 
     def _draw_stamp(self):
         """Return a recent, a future or a converted stamp."""
@@ -132,6 +148,8 @@ class ItemGenerator:
         match kind:
             case records.POSITION | records.SITE:
                 return tuple(self._draw_integer(MAX_COORDINATE) * rng.choice((1, -1)) for _ in "xy")
+            case records.LINKS:
+                return bytes(self._draw_tuple(lambda: rng.randint(0, records.LOST_LEVEL), 0, 60))
             case records.TELEMETRY:
                 temperature_c = rng.randint(MIN_TEMPERATURE_C, MAX_TEMPERATURE_C)
                 return pack_telemetry(self._draw_integer(100), temperature_c)
@@ -261,6 +279,7 @@ class ItemGenerator:
         return topic, tuple(sorted(bounds, reverse=True))
 
     def _draw_summary(self):
+        has_counts = self._rng.random() < 0.5
         topic, bounds = self._draw_range(8)
         count = len(bounds) - 1
         if count == 1 and topic >= 0:
@@ -269,7 +288,9 @@ class ItemGenerator:
         topics = tuple(range(topic, topic + count // (len(bounds) - 1)))
         if len(topics) > 1 and self._rng.random() < 0.5:
             topics = (topic, *(self._draw_recipient() for _ in topics[1:]))
-        return frames.Summary(topics, bounds, hashes)
+        counts = tuple(self._draw_integer(1000) for _ in hashes if has_counts)
+        hashes = tuple(count and x for x, count in zip(hashes, counts, strict=False)) or hashes
+        return frames.Summary(topics, bounds, hashes, counts)
 
     def _draw_filter(self):
         (topic, (end, start)), unit_bits = self._draw_range(2), repair_codec.FILTER_SIZE_UNIT_BITS

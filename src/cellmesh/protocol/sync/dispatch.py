@@ -29,14 +29,17 @@ from cellmesh.protocol.wire.frames import (
     Filter,
     Item,
     JointConfirmations,
+    LinkChecks,
     LivenessSet,
     PeerMarker,
     Reservation,
     Route,
     Rows,
     Summary,
+    TurnReport,
     TurnUsage,
     Update,
+    WeakReaderMarker,
 )
 
 ABSENCE_LAPS = 3  # A relay sends a record in about this many turns, so all may have been missed.
@@ -83,7 +86,7 @@ class FrameDispatcher:
             elif isinstance(item, Update):
                 self._records.receive_update(item, reception, now_us)
             elif isinstance(item, Summary):
-                self._repair.receive_summary(item, reception, now_us)
+                self._receive_summary(item, reception, now_us)
             elif isinstance(item, LivenessSet):
                 self._receive_liveness_set(item, frame, now_us)
             elif isinstance(item, Acknowledgement):
@@ -96,7 +99,13 @@ class FrameDispatcher:
                 self._receive_reservation(item.address, frame, now_us)
             elif isinstance(item, Filter | MissingMessages):
                 self._receive_request(item, frame, reception, now_us)
-            elif not isinstance(item, Congestion | PeerMarker | CallMarker):
+            elif isinstance(item, LinkChecks):
+                for cell in self._turns.links.list_differing_cells(item, frame.origin.salt, now_us):
+                    self._records.offer_record(cell, 1, now_us)
+            elif isinstance(item, WeakReaderMarker):
+                if self.relay is not None:
+                    self.relay.note_weak_reader(frame.origin.sender, now_us)
+            elif not isinstance(item, Congestion | PeerMarker | CallMarker | TurnReport):
                 self._receive_beacon_item(item, frame, margin_db, now_us)
         if frame.origin.is_turn and self.relay is not None:
             self.relay.note_heard_turn(frame, reception.exposure)
@@ -175,6 +184,12 @@ class FrameDispatcher:
         """A radio's turn may reach no repeater. Where those are heard, only theirs are proof."""
         return self._backbone.hears_repeater and sender not in self._grid.initial_colours
 
+    def _receive_summary(self, item: Summary, reception: Reception, now_us: int) -> None:
+        """Another relay's summary does not replace this one's for a weak reader."""
+        if self.relay is not None and self.relay.weak_readers.has_reader(item.topics, now_us):
+            reception = reception._replace(exposure=0)
+        self._repair.receive_summary(item, reception, now_us)
+
     def _receive_liveness_set(self, item: LivenessSet, frame: Frame, now_us: int) -> None:
         uplink = self._uplink
         if not frame.origin.is_turn:  # A radio vouches for owners whose evidence no turn brings.
@@ -182,8 +197,6 @@ class FrameDispatcher:
             if self.relay is not None:
                 self.relay.rows.note_rows(rows, (), 0, now_us)
         self._liveness.merge_set(item, now_us)
-        if self._grid.are_turns_limited:
-            self._liveness.note_limited_set(frame.origin, item, now_us)
         if frame.origin.is_turn:
             if not (is_local := self._is_local_turn(frame.origin.sender)):
                 uplink.voucher.note_set(item)

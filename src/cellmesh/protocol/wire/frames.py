@@ -1,6 +1,8 @@
 """The items that frames carry. All their times are on the mesh clock."""
 
+import hashlib
 from dataclasses import dataclass
+from enum import IntEnum
 from functools import cached_property
 from typing import NamedTuple
 
@@ -24,6 +26,12 @@ CELLS_TOPIC = -2
 LAST_ROWS_TOPIC = -3
 ROWS_TOPIC = -4
 ROW_TOPICS = (LAST_ROWS_TOPIC, ROWS_TOPIC)
+
+
+def compute_sender_check(sender: int, turn: int) -> int:
+    """Return a hash that is never 0. Two senders have equal ones in a third of the turns."""
+    data = hashlib.blake2s(f"{sender}/{turn}".encode(), digest_size=2).digest()
+    return 1 + int.from_bytes(data) % ((1 << SENDER_CHECK_BITS) - 1)
 
 
 class Fragment(NamedTuple):
@@ -75,13 +83,26 @@ class Congestion:
 
 
 @dataclass(frozen=True)
+class WeakReaderMarker:
+    """In a report: the sender is in a dense mesh, but receives few of its repeaters."""
+
+
+@dataclass(frozen=True)
 class PeerMarker:
     """The first item of a frame at low power, whose requests are only for the radios nearby."""
+
+    responder: int | None = None  # The only radio that is to answer, if there is one.
 
 
 @dataclass(frozen=True)
 class CallMarker:
     """The first item of a frame with urgent records or bulletins, which may take any slot."""
+
+
+class LinkChecks(NamedTuple):
+    """By repeater: a salted hash of the `LINKS` cell that the sender holds, or 0 for none."""
+
+    checks: tuple[int, ...]
 
 
 class Summary(NamedTuple):
@@ -93,6 +114,11 @@ class Summary(NamedTuple):
     topics: tuple[int, ...]  # Ascending.
     bounds: tuple[int, ...]  # Descending. A range includes its lower bound.
     hashes: tuple[int, ...]
+    counts: tuple[int, ...] = ()  # If any, of the records of each hash. That of none is 0.
+
+
+class CountedSummary:
+    """The type code of a summary with counts."""
 
 
 class Filter(NamedTuple):
@@ -154,6 +180,25 @@ class TurnUsage(NamedTuple):
     is_resigning: bool  # It stops relaying unless a neighbour names it as its parent.
 
 
+class Phase(IntEnum):
+    """Of a sweep; see `sync/limited/sweep.py`."""
+
+    NONE = 0
+    UP = 1
+    DOWN = 2
+
+
+class TurnReport(NamedTuple):
+    """In each turn under a duty cycle limit. An age counts turn slots back from the frame's."""
+
+    previous_age: int  # Of the sender's last turn, or 0.
+    heard_ages: tuple[int, ...]  # Of the turns with records that it has received. Ascending.
+    phase: Phase = Phase.NONE
+    is_late: bool = False  # The phase is `DOWN`, of the previous period's sweep.
+    height: int = 0  # In the spanning tree.
+    has_branches: bool = False  # It has several children, whose turns may collide at it.
+
+
 Item = (
     Update
     | Acknowledgement
@@ -161,7 +206,9 @@ Item = (
     | JointConfirmations
     | Reservation
     | Congestion
+    | LinkChecks
     | PeerMarker
+    | WeakReaderMarker
     | CallMarker
     | Summary
     | Filter
@@ -170,6 +217,7 @@ Item = (
     | LivenessSet
     | Route
     | TurnUsage
+    | TurnReport
 )
 
 
