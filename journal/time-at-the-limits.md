@@ -28,3 +28,8 @@ The channel is never idle, and the nodes mostly wait, so the work is in how they
 - **`hills`:** the last readers are last because a push ends before it has reached them. The schedule and the estimates must follow the links that exist.
 - **`mayday` and `blackout`:** the last messages wait for the one window of a round. Airtime must move to the queue.
 - **Recovery:** 20 minutes after `mayday`'s replies, repair still takes 29% of the turns. In `blackout`'s quiet, rows take 78% and the copies still do not converge, so these are not the missing ones.
+
+## Question for a cluster
+
+Each change was developed on single or shortened runs. Do they hold together on whole runs of three seeds, on flat ground and on new valleys, and what do the undecided ones gain?
+Each run takes a core for a quarter of an hour.
