@@ -32,7 +32,8 @@ test_core_search.py, in which a status may now go back only after a restore.
 In season seeds 1189 and 40009 a wiped radio called, restarted, and then adopted its lost disk's clear of an earlier call, whose clock had been ahead. The call stayed active only in `calls` and `last_known`.
 Always keeping the call would let an old backup raise an ended one again. The clear's receipts decide it: a disk that ends another boot's call publishes an end receipt, and one that replaces a provisional write an overwrite receipt.
 The owner keeps its call if either kind proves that the clear's disk never knew it. In 1,500 random histories with dense disk losses, the same 51 end with an ended call listed as active before and after, and 10 instead of 11 with an active call outside the cell.
-Test: `test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock`.
+A model tester then raised an ended call with it: the clear's disk had not ended the backup's call, but a third one had, which only the call log says. So the rule now covers only a call that no node has acknowledged,
+on a disk that is not known to be restored. Tests: `test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock`, `test_call_of_a_backup_yields_to_the_clear_of_an_unrelated_disk`.
 
 ## Still open
 
@@ -43,7 +44,7 @@ A call for help is [safe](calls.md) in all of these, and the owner says `last_kn
 | Two lost disks wrote within 15 s of each other. The later status is lost, and readers that showed it say `last_known` | A later boot dates a provisional write 10 s early. The second loss took the bound that would have raised it | An exact write time on every version: 9 bytes in each send | `test_later_status_is_kept_although_nothing_orders_it` |
 | The same after a backup of a write without a wall clock, more than three such boots old | Its receipt has left the ring of three | An unbounded ring. One receipt for each disk would also cover a restored disk's new writes | The same |
 | A wiped reader shows an adopted position or telemetry | A fix has no hash to carry the mark | Two layouts of rows for guesses. Not built: the next fix or reading replaces such a guess, unless it was set by hand | `test_wiped_reader_does_not_show_a_position_that_its_owner_has_adopted` |
-| A clear takes the cell of a later call that was raised in contact, if the clear's disk has ended calls of other boots | Only the last end receipts travel with it | All of them, or waiting for the call log | `test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock` |
+| A clear takes the cell of a later call that is acknowledged, or was raised in contact while the clear's disk has ended calls of other boots | Only the last end receipts travel with it | All of them, or waiting for the call log | `test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock` |
 | A write without a wall clock, dated by a lagging mesh clock, yields after a restart (season seeds 3022 and 40059: telemetry that never left its owner) | A restored backup of an earlier write looks the same | A receipt for every write without a wall clock, also in contact | `test_later_status_is_kept_although_nothing_orders_it` |
 | Readers keep an earlier status with a higher stamp until its owner is heard again | Only the owner compares write times | | |
 

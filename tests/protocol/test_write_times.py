@@ -1,7 +1,9 @@
 """An owner orders the text cells of two disks by its wall clock, whatever the mesh clock did."""
 
+import msgspec
 import pytest
 
+from cellmesh.protocol.core.outbox import RESTORED_KEY
 from cellmesh.protocol.core.records import EMERGENCY, STATUS
 
 HOUR_S = 3600
@@ -217,5 +219,27 @@ def test_call_of_a_backup_yields_to_the_clear_of_a_later_call(ana, ben, has_cont
     ana.restart(snapshot).synchronize_clocks(ben)
     assert ana.receive_frame(ben, [clear])
     assert ana.get_cell(ana, EMERGENCY) == clear
+    exchange_cells(ana, ben)
+    assert not any(call.is_active for node in (ana, ben) for call in node.view_owner(ana).calls)
+
+
+@pytest.mark.parametrize("is_acknowledged", [False, True])
+def test_call_of_a_backup_yields_to_the_clear_of_an_unrelated_disk(ana, ben, is_acknowledged):
+    """Only the call log says that it has ended. An unacknowledged one needs a known restore."""
+    ana.synchronize_clocks(ben)
+    write_emergencies(ana, "ended")
+    if is_acknowledged:
+        ana.state.note_held_elsewhere(ana.get_cell(ana, EMERGENCY))
+        ana.context.flush_deferred_records()
+    snapshot = ana.take_snapshot()
+    write_emergencies(ana, None)
+    ben.receive_all(ana)
+    write_emergencies(ana.wipe(), "later", None)
+    ben.receive_all(ana)
+    ana.restart(
+        snapshot | ({} if is_acknowledged else {RESTORED_KEY: msgspec.msgpack.encode(True)})
+    )
+    ana.restart().synchronize_clocks(ben)
+    assert ana.receive_frame(ben, [ben.get_cell(ana, EMERGENCY)])
     exchange_cells(ana, ben)
     assert not any(call.is_active for node in (ana, ben) for call in node.view_owner(ana).calls)

@@ -21,6 +21,7 @@ from cellmesh.protocol.core.call_log import is_ended_by, is_known_ended
 from cellmesh.protocol.core.call_receipts import list_last_end_receipts
 from cellmesh.protocol.core.clock import MILLISECOND_US, WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.displaced_places import is_other_place
+from cellmesh.protocol.core.outbox import RESTORED_KEY
 from cellmesh.protocol.core.overwrites import (
     DISK_TAG_COUNT,
     ProvisionalWrite,
@@ -88,6 +89,7 @@ class OwnCell(msgspec.Struct, array_like=True):
     seen_stamp: int | None = None
     source_kind: int | None = None  # Of a moved place that no client has written since.
     disk_tag: int | None = None  # See `overwrites.py`.
+    is_restored: bool = False  # Of an emergency: the host has put it back from a backup.
 
 
 def _get_unit_ms(kind: int) -> int:
@@ -125,6 +127,9 @@ class Owner:
             own.value = freeze_value(own.value)
             self._own[int(kind)] = own
             store.load_cell(Cell(self._address, int(kind), own.stamp, own.value))
+        if EMERGENCY in self._own and context.load_record(RESTORED_KEY, False):
+            self._own[EMERGENCY].is_restored = True
+            context.store_record(f"{OWN_KEY_PREFIX}{EMERGENCY}", self._own[EMERGENCY])
 
     def get_cell(self, kind: int) -> Cell | None:
         return self._store.cells[kind][self._address]
@@ -375,7 +380,10 @@ class Owner:
         """Return whether `own` is a call that the disk of a heard clear has provably not ended.
 
         A clear travels with its disk's last end receipts, and its last three overwrite receipts.
+        A third disk may have ended a call that is of a backup, or that another node has held.
         """
+        if own.is_restored or own.is_adopted or not own.is_pending:
+            return False
         store, address, call = self._store, self._address, unpack_call(own.value)
         if not (call and call.is_active and call.number) or is_known_ended(store, address, call):
             return False
