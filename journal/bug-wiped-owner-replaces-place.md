@@ -15,7 +15,11 @@
 | Publish each replaced place at once | A reader that missed a deletion would spread the deleted place, in meshes that never lost a disk |
 | A flag on the first use of a cell | It changes every place on the air |
 
+**Wrong guess:** that an owner may move whatever its disk has not seen. A model tester deleted a place and reused its cell out of range, wiped the radio and published the second place again: the deleted one returned.
+The cell now also has the stamp of the version that replaced it, the earliest that any reader knows, and the owner moves only what its present disk has replaced.
+That lets readers keep deleted places too, which the same tester needed: a new place that was deleted before it left erased the old one. So a lost disk now spreads up to 16 deleted places.
+
 **Still open.** If the owner never hears any other record of its lost disk, no node writes `LOSS`, and the place stays on the readers' disks unlisted
 (`test_place_of_a_wiped_owner_does_not_replace_an_unseen_one` without a status). It is also lost if all 16 cells are in use, or if the new disk creates, deletes and again creates a place in that cell before it hears anything
 (7 of 1,500 random histories): readers and the owner keep one replaced version for each cell.
-A deleted place can return if only a reader that missed the deletion is left.
+A deleted place can return if only a reader that missed the deletion is left, and until another reader's word arrives. A new reader shows a moved place as current.

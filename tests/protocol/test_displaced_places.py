@@ -132,6 +132,31 @@ def test_unseen_places_outlast_the_deletion_of_a_new_one(ana, ben, is_reused):
     check_limit([len(expected - places)], 0, 1)
 
 
+@pytest.mark.parametrize("is_clock_set", [False, True])
+@pytest.mark.parametrize("has_stale_holder", [False, True])
+def test_place_whose_deletion_no_reader_saw_stays_deleted(
+    ana, ben, cho, has_stale_holder, is_clock_set
+):
+    ana.write_status("on scene")
+    write_place(ana, 0, HAZARD, ben, cho)
+    write_place(ana, 0, None)
+    write_place(ana, 0, HELISPOT, ben)
+    ana.timeline.advance(60)
+    ana.boot({}, is_clock_set)
+    write_place(ana, 0, HELISPOT)
+    exchange_records(ana, cho if has_stale_holder else ben)
+    assert (HAZARD in list_places(ana.view_owner(ana))) == has_stale_holder
+    assert_places([HELISPOT], ana, ben, cho)
+
+
+def test_deletion_of_a_place_that_never_left_erases_no_unseen_one(ana, ben):
+    ana.write_status("on scene")
+    write_place(ana, 0, HAZARD, ben)
+    write_place(ana.wipe(), 0, HELISPOT)
+    write_place(ana, 0, None, ben)
+    assert_places([HAZARD], ana, ben)
+
+
 def test_client_deletes_a_moved_place_for_good(ana, ben, cho):
     ana.write_status("on scene")
     write_place(ana, 3, HAZARD, ben, cho)
@@ -140,6 +165,8 @@ def test_client_deletes_a_moved_place_for_good(ana, ben, cho):
     assert PLACE_KINDS[0] in ana.view_owner(ana).last_known
     write_place(ana, 0, None)
     assert_places([HELISPOT], ana.restart(), cho, ben)
+    write_place(ana.wipe(), 3, HELISPOT)
+    assert_places([HELISPOT], ana, cho, ben)
 
 
 def test_mesh_keeps_both_places(start_mesh):

@@ -90,17 +90,21 @@ class OwnCell(msgspec.Struct, array_like=True):
     source_kind: int | None = None  # Of a moved place that no client has written since.
     disk_tag: int | None = None  # See `overwrites.py`.
     is_restored: bool = False  # Of an emergency: the host has put it back from a backup.
+    sent_stamp: int | None = None  # With `seen_stamp`: that place's first stamp on a set clock.
+    deleted_value: str | None = None  # Of a deletion: the place that it has deleted.
 
 
 def _get_unit_ms(kind: int) -> int:
     return TICK_MS if kind in ROW_KINDS else SECOND_MS
 
 
-def _find_seen_stamp(old: OwnCell | None, value: str) -> int | None:
-    """Return the `seen_stamp` of a place cell in which `value` replaces `old`."""
-    if old is None:
-        return 0
-    return old.stamp if is_other_place(old.value, value) else old.seen_stamp
+def _inherit_place_stamps(own: OwnCell, old: OwnCell | None) -> None:
+    if old is None or is_other_place(old.value, own.value):
+        own.seen_stamp = old.stamp if old else 0
+    else:
+        own.seen_stamp, own.sent_stamp = old.seen_stamp, old.sent_stamp
+        if own.value == DELETED_PLACE:
+            own.deleted_value = old.deleted_value or old.value
 
 
 class Owner:
@@ -178,7 +182,7 @@ class Owner:
             if wall_us != UNSET_WALL_US or inherited_ms > stamp:
                 own.write_time_ms = max(wall_us // MILLISECOND_US, inherited_ms)
         if kind in PLACE_KINDS:
-            own.seen_stamp = _find_seen_stamp(old, value)
+            _inherit_place_stamps(own, old)
         own.disk_tag = old.disk_tag if old else None
         if own.disk_tag is None and wall_us == UNSET_WALL_US and kind in CLIENT_TEXT_KINDS:
             own.disk_tag = self._context.session_id % DISK_TAG_COUNT
@@ -228,20 +232,24 @@ class Owner:
 
         A later one of the same cell, also a deletion, replaces it there.
         """
-        source_kind, value = PLACE_KINDS[DISPLACED_KINDS.index(displaced.kind)], displaced.value
-        source = self._own.get(source_kind)
-        if source is None or source.seen_stamp is None:
+        source_kind = PLACE_KINDS[DISPLACED_KINDS.index(displaced.kind)]
+        source, (value, successor_stamp) = self._own.get(source_kind), displaced.value
+        if source is None or source.seen_stamp is None or source.sent_stamp is None:
             return
-        if not source.seen_stamp < displaced.stamp <= source.stamp:
-            return  # This disk has seen it, or the lost disk itself has replaced it.
+        if source.deleted_value and have_same_id(source.deleted_value, value):
+            return
+        if successor_stamp < source.sent_stamp or displaced.stamp > source.stamp:
+            value = DELETED_PLACE  # The lost disk itself has replaced it.
+        if displaced.stamp < source.seen_stamp + (value != DELETED_PLACE):
+            return
         source.seen_stamp = displaced.stamp
         self._context.store_record(f"{OWN_KEY_PREFIX}{source_kind}", source)
-        if (kind := self._find_target_kind(source_kind, value)) is None:
+        if (kind := self._find_target_kind(source_kind, source.sent_stamp, value)) is None:
             return
         old = self._own.get(kind)
         stamp = max(self._clock.compute_stamp(now_us, SECOND_MS), old.stamp + 1 if old else 0)
         own = OwnCell(stamp, value, stamp, True, None, source_kind=source_kind)
-        own.seen_stamp = _find_seen_stamp(old, value)
+        _inherit_place_stamps(own, old)
         self._boot_writes_us.pop(kind, None)
         self._undated_kinds.discard(kind)
         self._set_cell(kind, own, DISTANT_PAST_US, False)
@@ -280,8 +288,10 @@ class Owner:
                 stamp, own.max_stamp = self._compute_stamp_range(kind, own.provisional_wall_us)
             if stamp > own.stamp + margin_ms:
                 self._restamp_cell(kind, stamp)
-        for kind in self._own:
+        for kind, own in self._own.items():
             self._add_time_receipt(kind)
+            if self._set_sent_stamp(own):
+                self._context.store_record(f"{OWN_KEY_PREFIX}{kind}", own)
 
     def note_contact(self) -> None:
         """From now on the stamps are on a shared clock, and no later boot has to date them."""
@@ -308,10 +318,14 @@ class Owner:
             self._compute_row_hash() if form is Form.FULL else 0,
         )
 
-    def _find_target_kind(self, source_kind: int, value: str) -> int | None:
+    def _find_target_kind(self, source_kind: int, min_stamp: int, value: str) -> int | None:
         """An empty cell goes first: a reuse would raise a `seen_stamp` above unseen places."""
         places = {kind: own for kind, own in self._own.items() if kind in PLACE_KINDS}
-        kinds = [kind for kind, own in places.items() if own.source_kind == source_kind]
+        kinds = [
+            kind
+            for kind, own in places.items()
+            if own.source_kind == source_kind and own.stamp >= min_stamp
+        ]
         if value != DELETED_PLACE and not any(
             have_same_id(x.value, value) for x in places.values()
         ):
@@ -430,6 +444,12 @@ class Owner:
                 return times_us[-1:]  # They agree, and this one has no other node's error.
         return times_us
 
+    def _set_sent_stamp(self, own: OwnCell) -> bool:
+        """Return whether `own` is the first version of a new place that this node can send."""
+        if is_first := own.seen_stamp is not None and own.sent_stamp is None and self._clock.is_set:
+            own.sent_stamp = own.stamp
+        return is_first
+
     def _add_time_receipt(self, kind: int) -> None:
         own = self._own[kind]
         if own.write_time_ms and self._clock.is_set:  # Until then the stamp is not sent.
@@ -445,6 +465,7 @@ class Owner:
         context = self._context
         cell = Cell(self._address, kind, self._clock.note_stamp(own.stamp), own.value)
         self._own[kind] = own
+        self._set_sent_stamp(own)
         self.copied_cells.pop(kind, None)
         self._add_time_receipt(kind)
         self._store.set_cell(cell, written_us)

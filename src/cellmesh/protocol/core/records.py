@@ -46,7 +46,8 @@ CALL_LOG = 12  # Any node writes it: the calls that have left the emergency cell
 LINKS = 13
 RELAY_KINDS = (SITE, LINKS)  # Only relays want these.
 KIND_COUNT = 14
-# Any node writes them: for each place cell, a replaced version. See `displaced_places.py`.
+# Any node writes them: for each place cell, a replaced version's (value, stamp of its successor).
+# See `displaced_places.py`.
 DISPLACED_KINDS = range(PLACE_KINDS.stop, PLACE_KINDS.stop + len(PLACE_KINDS))
 
 SESSION_ID_BITS = 32
@@ -82,6 +83,8 @@ class Cell(NamedTuple):
         """Equal stamps need a lost disk. The fingerprint breaks the tie, or the greater loss."""
         if self.kind == LOSS:
             return self.stamp, -(self.value or 0)
+        if self.kind >= DISPLACED_KINDS.start:  # The earliest successor wins.
+            return self.stamp, -self.value[1], _hash_fields(self)
         return self.stamp, _hash_fields(self) >> 32
 
 

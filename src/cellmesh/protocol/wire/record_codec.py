@@ -167,8 +167,11 @@ def _write_cell(writer: BitWriter, network: Network, cell: Cell, context: Record
     _write_stamp(writer, cell.stamp, context.time_ms)
     if cell.kind in MEMBERSHIP_KINDS:
         write_membership(writer, network, cell)
-    elif cell.kind in PLACE_KINDS or cell.kind in DISPLACED_KINDS:
+    elif cell.kind in PLACE_KINDS:
         write_place(writer, network, cell.value)
+    elif cell.kind in DISPLACED_KINDS:
+        write_place(writer, network, cell.value[0])
+        _write_stamp(writer, cell.value[1], cell.stamp)
     elif cell.kind == EMERGENCY:
         write_call(writer, cell.value, context.session_id)
     elif cell.kind == CALL_LOG:
@@ -195,7 +198,9 @@ def _read_cell(reader: BitReader, network: Network, context: RecordContext) -> C
     stamp = _read_stamp(reader, context.time_ms)
     if kind in MEMBERSHIP_KINDS:
         return Cell(owner, kind, stamp, read_membership(reader, network, kind))
-    if kind in PLACE_KINDS or kind in DISPLACED_KINDS:
+    if kind in DISPLACED_KINDS:
+        return Cell(owner, kind, stamp, (read_place(reader, network), _read_stamp(reader, stamp)))
+    if kind in PLACE_KINDS:
         return Cell(owner, kind, stamp, read_place(reader, network))
     if kind == EMERGENCY:
         return Cell(owner, kind, stamp, read_call(reader, context.session_id))
