@@ -70,7 +70,7 @@ class Coverage:
         self.site_distances, self.shares, self.repeater_shares = np.zeros(
             (3, len(self.points), len(self.points))
         )
-        self._own_shares: NDArray[np.float64] = self.shares[0]
+        self._own_shares = np.zeros(len(self.points))
 
     def update_shares(self, relays: dict[int, Neighbour], links: LinkTable | None = None) -> None:
         """Use the published `links` if there are any, and otherwise the distances."""
