@@ -19,12 +19,14 @@ A wiped reader showed the earlier value that a wiped owner had adopted, because 
   With the second alone, a jump of the mesh clock would make every earlier stamp look older than the disk.
 - **The mark takes no bits.** The owner adds a small code to its text hash. A reader tries the codes only if it holds the owner's `LOSS`, which therefore travels with the texts that it covers.
   For such an owner a wrong set of texts matches once in 2^20 times for each possible code: 4 with a name and a status, and at most 136.
-- **Two versions that nothing orders are unknown too.** If a text from before the loss replaces the shown one by under 15 s, the reader forgets that it has shown the cell.
+- **Two versions that nothing orders are unknown too.** If a text from before the loss replaces a shown one that a later boot had dated early, by under 15 s, or replaces it by 1 ms with three receipts, the reader forgets that it has shown the cell.
+  At first any 15 s sufficed, and a model tester's corrected typo stayed withheld.
   The owner marks an undated value as a guess only if the version that it displaced came with three receipts of the same disk, so that its own may have been evicted.
   For that, a disk without a wall clock puts an 8-bit tag into the session ids of its receipts. Without the tag, four tests lost the later status of a wiped radio at the reader. That covers seed 9105127 and the old undated backup.
 
 The cost is promise 5 for those cells: a new or wiped reader lists a once-wiped radio's adopted name, status and places as `last_known` until a client writes them, even if they are right. An active call is never withheld.
-The checker counts exactly these cases as converged (`analysis/checks/guesses.py`). Tests: test_guessed_cells.py, `test_no_node_shows_an_earlier_status_that_nothing_orders`, and the random histories of
+The code counts places oldest first, so such a reader also withholds a backup's place that is older than an adopted one.
+The checker counts these cases as converged (`analysis/checks/guesses.py`). It cannot see a disk's first contact, so it also excuses an older disk that has never shown the cell. Tests: test_guessed_cells.py, `test_no_node_shows_an_earlier_status_that_nothing_orders`, and the random histories of
 test_core_search.py, in which a status may now go back only after a restore.
 
 ## A clear took the cell of a later call

@@ -19,4 +19,5 @@ Test: `test_walk_in_is_acknowledged_only_by_a_holder_of_its_identity`.
 **Places had the same hole,** as a further model tester found: no running node listed a dead walk-in's acknowledged hazard. They now need a holder of the identity too.
 So had the status, the display name, the position and the telemetry, each because the fix before had listed kinds. The rule now covers every write of a client, also one that the owner adopts,
 and the echo of a row names its relay. Test: `test_every_cell_of_a_walk_in_needs_a_holder_of_its_identity`.
-At first each echo of a row by another relay made the walk-in send its identity again, in two fragments. It now does so only if no holder has echoed it for a catch-up time.
+At first each echo of a row by another relay made the walk-in send its identity again, in two fragments. It now does so only if no holder has echoed it for a catch-up time,
+or a holder has restarted: without that, a model tester's position stayed pending for 170 s instead of 10.

@@ -206,6 +206,10 @@ def test_position_of_a_walk_in_waits_for_the_echo_of_a_holder_in_range(dee):
     assert (dee.take_events(CellAcknowledged), state.unacknowledged) == ([], {})
     state.note_held_elsewhere(dee.get_cell(dee, POSITION), (1, 10))
     assert len(dee.take_events(CellAcknowledged)) == 1
+    state.note_contact(1, 11, dee.now_us, dee.now_us)
+    dee.write_position(45.2)
+    state.note_held_elsewhere(dee.get_cell(dee, POSITION), (1, 11))
+    assert list(state.unacknowledged) == [(dee.address, MEMBER)]
 
 
 @pytest.mark.parametrize("is_first_cleared", [False, True])

@@ -5,6 +5,7 @@ import random
 import pytest
 
 from cellmesh.node.writes import PlaceWrite, StatusWrite
+from cellmesh.protocol.core.owner import Owner
 from cellmesh.protocol.core.records import DISPLACED_KINDS, STATUS
 from cellmesh.protocol.places import PlaceValue, pack_place, unpack_place
 from cellmesh.protocol.values import PLACE_KINDS
@@ -209,3 +210,20 @@ def test_random_history_keeps_each_place_that_a_client_has_not_deleted(ana, ben,
             exchange_records(ana, ben, *[cho][: action - 4])
     exchange_records(ana, ben)
     assert_places(sorted(expected.values()), ana, cho, ben)
+
+
+def test_checker_reports_a_deleted_place_that_is_moved(start_mesh, monkeypatch):
+    move_place = Owner.move_place
+
+    def move_any_place(owner, cell, now_us):
+        move_place(owner, cell._replace(value=(pack_place(HAZARD), 1 << 60)), now_us)
+
+    mesh = start_mesh()
+    for place in (HAZARD, SPRING):
+        mesh.write_cell("ana", PlaceWrite(4, place))
+        mesh.advance(60)
+    monkeypatch.setattr(Owner, "move_place", move_any_place)
+    for action in ("crash", "wipe", "start"):
+        mesh.apply_action(action, ["ana"])
+    mesh.write_cell("ana", PlaceWrite(4, HELISPOT))
+    assert [each.kind for each in mesh.finish().violations] == ["unwritten_value"]

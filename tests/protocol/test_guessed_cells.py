@@ -74,6 +74,17 @@ def test_wiped_reader_withholds_a_guess_after_a_contact_on_a_lagging_clock(ana, 
     assert read_cells(ben, ana) == ({}, {STATUS: "earlier"})
 
 
+@pytest.mark.parametrize("delay_s", [0, 1])
+def test_reader_shows_an_adopted_correction_of_what_it_has_shown(ana, ben, delay_s):
+    ana.synchronize_clocks(ben)
+    write_cell(ana, STATUS, "at the gat")
+    ben.receive_all(ana)
+    ana.timeline.advance(delay_s)
+    correction = ana.write_status("at the gate")
+    ana.wipe().merge_records(correction)
+    assert read_cells(ben, ana) == ({STATUS: "at the gate"}, {})
+
+
 def test_wiped_reader_shows_what_the_owner_has_written_since_its_loss(ana, ben):
     guesses = [write_cell(ana, kind, "guess") for kind in (IDENTITY, PLACE_KINDS[5])]
     ana.wipe()
@@ -142,3 +153,17 @@ def test_checker_expects_last_known_only_for_a_guess(start_mesh, monkeypatch, is
     assert result.violations == []
     is_converged = result.summary["quiet_periods"][-1]["convergence_s"] is not None
     assert (is_converged, not result.stuck_copies) == (is_owner_wiped, is_owner_wiped)
+
+
+def test_checker_expects_readers_to_show_what_a_wiped_owner_has_written(start_mesh, monkeypatch):
+    mesh = start_mesh(duration_s=1500)
+    mesh.write_cell("ana", StatusWrite("lost disk"))
+    mesh.advance(60)
+    for action in ("crash", "wipe", "start"):
+        mesh.apply_action(action, ["ana"])
+    mesh.write_cell("ana", StatusWrite("before the first contact"))
+    monkeypatch.setattr(Presence, "_show_proven_cells", lambda *_: None)
+    for action in ("crash", "start"):
+        mesh.apply_action(action, ["ben"])
+    lags = [each for each in mesh.finish().lags if (each.reader, each.owner) == ("ben", "ana")]
+    assert any("status" in each.expected for each in lags)

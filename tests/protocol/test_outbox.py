@@ -150,8 +150,8 @@ def test_recovered_message_evicts_no_later_one_of_a_lagging_clock(ana, ben, time
     ben.receive_all(ana)
     entries = [each.split()[0] for each in ben.take_inbox_entries()]
     assert entries.count("lost") == lost_count
+    assert ("gap" in entries) == bool(expired)
     check_limit([len(expired), len(messages) - entries.count("later")], 0, RING_SIZE)
-    assert "gap" not in entries
 
 
 def test_whole_ring_of_a_new_disk_evicts_the_messages_of_the_lost_one(ana, ridge):

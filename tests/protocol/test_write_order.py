@@ -178,7 +178,9 @@ def test_restored_write_without_a_clock_or_contact_yields_to_its_successor(
         mesh.advance(240)
         assert read_values(mesh, expected.kind, ("ana", "ridge", "cho")) == {expected.value}
         view = mesh.get_owner("ben", "ana")  # A wiped reader withholds a text that is a guess.
-        assert (view.last_known | view.cells)[expected.kind].copy.value == expected.value
+        is_withheld = expected.kind == CellKind.STATUS and not isolation_s
+        cells = view.last_known if is_withheld else view.cells
+        assert cells[expected.kind].copy.value == expected.value
     assert mesh.finish().violations == []
 
 

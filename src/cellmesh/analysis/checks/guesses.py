@@ -58,6 +58,8 @@ class GuessIndex:
         write_rank = int(versions.write_ranks[rank])
         if not shown_ranks:
             return self._adopted_ranks.get(write_rank, rank + 1) <= rank
+        if versions.session_orders[rank] == versions.session_orders[write_rank]:
+            return False  # The owner knows that a write of its present boot is the last.
         shown_write_rank = int(versions.write_ranks[shown_ranks[-1]])
         owner, written_us = int(versions.cells[rank]) // KIND_COUNT, versions.stored_us[write_rank]
         return shown_write_rank != write_rank and not has_inherited_write(

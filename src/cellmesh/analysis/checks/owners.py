@@ -24,7 +24,7 @@ _LOST = ViolationKind.ACKNOWLEDGED_WRITE_LOST
 def check_owners(run: Run, first_held_us: Integers, log: ViolationLog) -> None:
     """`first_held_us[rank]` is when a node other than the owner first held that version."""
     check_owner_epochs(run, log)
-    _check_stored_versions(run, log)
+    _check_stored_versions(run, first_held_us, log)
     _check_writes(run, log)
     _check_disks(run, first_held_us, log)
 
@@ -51,7 +51,7 @@ def _iterate_reused_versions(run: Run) -> Iterator[tuple[int, str]]:
             yield rank, "which names an earlier write on the same disk"
 
 
-def _check_stored_versions(run: Run, log: ViolationLog) -> None:
+def _check_stored_versions(run: Run, first_held_us: Integers, log: ViolationLog) -> None:
     versions, history = run.versions, run.history
 
     def report_rank(kind: ViolationKind, rank: int, cause: str) -> None:
@@ -71,6 +71,7 @@ def _check_stored_versions(run: Run, log: ViolationLog) -> None:
                 "with the same value"
             )
             report_rank(ViolationKind.UNWRITTEN_VALUE, rank, cause)
+    moved_ranks: set[int] = set()
     # A node writes its first identity without a client.
     is_explained = versions.is_missing | is_republished | (versions.cells % KIND_COUNT == IDENTITY)
     written_ids = history.events["version_id"][history.find_events(EventType.CELL_WRITTEN)]
@@ -81,22 +82,38 @@ def _check_stored_versions(run: Run, log: ViolationLog) -> None:
         previous_id, version_id = versions.version_ids[rank - 1 : rank + 1]
         value = versions.get_value(version_id)
         is_repeated = previous_id != NULL and versions.get_value(previous_id) == value
-        if not (is_repeated or _is_moved_place(run, rank)):
+        if _is_moved_place(run, first_held_us, rank) or (value == "" and rank - 1 in moved_ranks):
+            moved_ranks.add(rank)
+        elif not is_repeated:
             report_rank(ViolationKind.UNWRITTEN_VALUE, rank, "which no client wrote")
 
 
-def _is_moved_place(run: Run, rank: int) -> bool:
-    """Return whether a lost disk of the owner had the value of `rank` in any place cell."""
+def _is_moved_place(run: Run, first_held_us: Integers, rank: int) -> bool:
+    """Return whether `rank` has a lost disk's place, of which no successor had left the owner."""
     versions, time_us = run.versions, int(run.versions.stored_us[rank])
     owner, kind = divmod(int(versions.cells[rank]), KIND_COUNT)
+    value = versions.get_value(versions.version_ids[rank])
+    if kind not in PLACE_KINDS or not value:
+        return False
     cells = [owner * KIND_COUNT + each for each in PLACE_KINDS]
-    ranks = np.flatnonzero(np.isin(versions.cells, cells) & (versions.stored_us < time_us))
-    return kind in PLACE_KINDS and any(
-        versions.get_value(version_id) == versions.get_value(versions.version_ids[rank])
-        and not run.disks.is_inherited(owner, int(stored_us), time_us)
-        for version_id, stored_us in zip(
-            versions.version_ids[ranks], versions.stored_us[ranks], strict=True
+    ranks = np.flatnonzero(np.isin(versions.cells, cells) & (versions.stored_us < time_us)).tolist()
+
+    def is_inherited(earlier: int, later_us: int) -> bool:
+        return run.disks.is_inherited(owner, int(versions.stored_us[earlier]), later_us)
+
+    def has_successor(earlier: int) -> bool:
+        return any(
+            versions.cells[later] == versions.cells[earlier]
+            and versions.write_ranks[later] > earlier
+            and first_held_us[later] < time_us
+            and is_inherited(earlier, int(versions.stored_us[later]))
+            for later in ranks
         )
+
+    return any(
+        versions.get_value(versions.version_ids[each]) == value
+        and not (is_inherited(each, time_us) or has_successor(each))
+        for each in ranks
     )
 
 

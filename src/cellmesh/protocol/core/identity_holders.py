@@ -33,6 +33,11 @@ class IdentityHolders:
         # With their holders, which may lack the identity. The identity is sent instead of them.
         self._waiting: dict[Key, tuple[Record, set[Holder]]] = {}
 
+    def note_boot(self, address: int, boot_id: int) -> None:
+        """An earlier boot of that node echoes nothing more."""
+        if any(each and each[0] == address and each[1] != boot_id for each in self._holders):
+            self._echoed_us = DISTANT_PAST_US
+
     def note_echo(self, holder: Holder, now_us: int) -> None:
         if holder in self._holders:
             self._echoed_us = now_us

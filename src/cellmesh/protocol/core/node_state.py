@@ -314,6 +314,7 @@ class NodeState:
         self.presence.note_contact(now_us)
         if self._boot_ids.get(sender) != boot_id:
             self._boot_ids[sender], self.presence.returned_us[sender] = boot_id, now_us
+            self._identity_holders.note_boot(sender, boot_id)
         self.presence.note_alive((sender,), sent_us, now_us)
 
     def note_alive(self, addresses: Iterable[int], time_us: int, now_us: int) -> None:

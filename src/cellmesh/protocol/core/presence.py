@@ -30,14 +30,13 @@ from cellmesh.protocol.core.records import (
     list_last_cells,
 )
 from cellmesh.protocol.core.rows import FULL_FORM, TICK_MS, TICK_US, Form, Row, build_row
-from cellmesh.protocol.core.shown_texts import ShownTexts, find_covering_loss
+from cellmesh.protocol.core.shown_texts import ShownTexts, find_covering_loss, may_be_misordered
 from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.core.text_hashes import (
     TEXT_KINDS_MASK,
     compute_named_mask,
     list_guessed_cells,
 )
-from cellmesh.protocol.core.write_times import WRITE_TIME_TOLERANCE_MS
 from cellmesh.protocol.effects import GoneWithdrawn, OwnerGone
 from cellmesh.protocol.interface import CellView, OwnerState, OwnerView
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT, Member
@@ -397,7 +396,7 @@ class Presence:
         if (
             find_covering_loss(self._store, held)
             and cell.value != held.value
-            and cell.stamp - held.stamp <= WRITE_TIME_TOLERANCE_MS
+            and may_be_misordered(self._store, held, cell)
             and written_us < self._received_us[cell.kind][cell.owner]
             and not is_urgent(cell)
         ):

@@ -3,13 +3,15 @@
 A guess is a version of which the owner cannot exclude a later one, after a lost disk. A disk that
 has shown the cell, or that was in the mesh before the guess was written, holds any later version
 that this node has shown. Any other disk may have replaced one that showed it, so it withholds the
-guess. So does one whose shown version has lost against the guess by less than the error of a stamp.
+guess. So does one whose shown version has lost against the guess by a stamp that proves no order.
 """
 
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.core.outbox import RESTORED_KEY
+from cellmesh.protocol.core.overwrites import has_full_receipt_ring
 from cellmesh.protocol.core.records import CLIENT_KINDS, LOSS, ROW_KINDS, SECOND_MS, Cell
 from cellmesh.protocol.core.store import RecordStore
+from cellmesh.protocol.core.write_times import WRITE_TIME_TOLERANCE_MS
 
 SHOWN_KEY_PREFIX = "shown-texts/"
 FIRST_STAMP_KEY = "first-contact"
@@ -21,6 +23,18 @@ def find_covering_loss(store: RecordStore, cell: Cell) -> Cell | None:
     loss = store.cells[LOSS][cell.owner]
     is_text = cell.kind in CLIENT_KINDS and cell.kind not in ROW_KINDS
     return loss if loss and is_text and 0 <= cell.stamp < loss.stamp + SECOND_MS else None
+
+
+def may_be_misordered(store: RecordStore, held: Cell, higher: Cell) -> bool:
+    """Return whether `held` may be the later write of the two.
+
+    A later boot dates a provisional write early, at the last millisecond of a second. An undated
+    one is raised by a millisecond over its own successor, once its receipt has been evicted.
+    """
+    lead_ms = higher.stamp - held.stamp
+    if held.stamp % SECOND_MS == SECOND_MS - 1 and lead_ms <= WRITE_TIME_TOLERANCE_MS:
+        return True
+    return lead_ms == 1 and has_full_receipt_ring(store, held.owner, held.kind)
 
 
 class ShownTexts:
