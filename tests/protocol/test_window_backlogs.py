@@ -133,3 +133,20 @@ def test_call_and_shutdown_wait_for_no_echo(sender, cause):
     else:
         node.state.end_session(node.now_us)
     assert sender.play_round() and sender.play_round()
+
+
+@pytest.mark.parametrize("has_message", [False, True])
+def test_offers_leave_the_windows_after_a_call_to_messages(sender, ben, monkeypatch, has_message):
+    node = sender.node
+    call = ben.state.store.get_record(
+        ben.state.send_message("#all", "trapped", ben.now_us, True, False)
+    )
+    node.merge_records(call, offered := ben.send_message("#all", "routine"), age_s=0)
+    sender.window.note_record(call, node.now_us)
+    sender.window._offers.add_record(offered, node.now_us)
+    if has_message:
+        node.send_message("#all", "leaving now")
+    monkeypatch.setattr(node.context.rng, "random", lambda: 0.5)
+    assert bool(sender.play_round()) is has_message
+    node.timeline.advance(120)
+    assert sender.play_round()

@@ -95,6 +95,9 @@ class UrgentCalls:
     def is_window_reserved(self, now_us: int) -> bool:
         return now_us < self._reserved_until_us and not self.has_own_call()
 
+    def was_window_reserved(self, since_us: int) -> bool:
+        return since_us < self._reserved_until_us
+
     def get_probability(self) -> float:
         """That of an own window. It falls with the failures, so that calls cannot jam others."""
         ratio = EAGER_ATTEMPT_COUNT / max(EAGER_ATTEMPT_COUNT, self.attempt_count)

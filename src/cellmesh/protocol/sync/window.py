@@ -14,6 +14,7 @@ from cellmesh.protocol.core.records import (
     Message,
     Receipt,
     Record,
+    is_end,
     is_urgent,
 )
 from cellmesh.protocol.effects import Purpose
@@ -29,6 +30,9 @@ BACKLOG_RECORD_COUNT = 8  # Four windows, which is as long as it takes to get a 
 BACKLOG_RECEIPT_COUNT = 3  # A report has room for one receipt, and a window for this many.
 MAX_BUSY_COUNT = 2  # Of the last ten windows. With more, messages are waiting for them.
 LOADED_RETRY_PROBABILITY = 0.6  # Or the senders of one window would meet again after their timeout.
+YIELDING_PROBABILITY = (
+    0.2  # Of receipts and offers, while the senders that a call held up catch up.
+)
 CONTROL_PROBABILITY = 0.5  # Of a claim or a request. One event often gives two nodes one each.
 
 
@@ -145,6 +149,8 @@ class Window:
             is_certain = self.backoff.has_grant(slot) or not self.backoff.attempt_count
             max_probability = 1 if is_certain else LOADED_RETRY_PROBABILITY
             probability = 0 if is_early else min(probability, max_probability)
+        if share == 1 and self._yields_to_messages(own_records, slot, now_us):
+            probability *= YIELDING_PROBABILITY
         return self._context.rng.random() < max(probability, self.calls.get_probability())
 
     def add_reservation(self, body: FrameBody, now_us: int) -> None:
@@ -182,6 +188,15 @@ class Window:
             if not index:
                 self._is_record_displaced = has_prefix and is_whole is None
 
+    def _yields_to_messages(self, own_records: list[Record], slot: int, now_us: int) -> bool:
+        """Return whether only receipts and routine offers are due, soon after a call."""
+        return (
+            self.calls.was_window_reserved(now_us - self._settle_us)
+            and not self.backoff.has_grant(slot)
+            and all(isinstance(each, Receipt) for each in own_records)
+            and not any(is_urgent(x) or is_end(x) for x, _ in self._offers.list_due_records(now_us))
+        )
+
     def _is_pipelining(self, now_us: int) -> bool:
         """Return whether echoes come, and a record waits behind some that are in flight.
 
@@ -213,8 +228,8 @@ class Window:
                 ):
                     yield record, since_us
             elif not (isinstance(record, Cell) and record.kind in RELAY_KINDS):
-                is_end = isinstance(record, Cell) and record.kind == END
-                yield record, now_us if is_end else since_us
+                is_notice = isinstance(record, Cell) and record.kind == END
+                yield record, now_us if is_notice else since_us
 
     def _add_record(
         self, body: FrameBody, record: Record, purpose: Purpose | None, is_first: bool, now_us: int
