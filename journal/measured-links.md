@@ -1,7 +1,83 @@
 # Turns and zones from measured links
 
-**Problem.** On `hills`, a ridge parts the repeaters, and five bridges reach both sides. Turns paired by distance jammed three of them, each had one turn
-in a lap, and the zone estimate took a repeater's turn to cross the ridge. Position p95 was 741 to 1,604 s, against 200 s on flat ground.
+**Problem.** On `hills`, a ridge parts the repeaters, and five bridges reach both sides. Pairs by distance jammed three of them, each had one turn
+in a lap, and the zone estimate took turns to cross the ridge that did not. Position p95 was 741 to 1,604 s, against 200 s on flat ground.
 
-**Design.** Repeaters publish their margins to each other, and all derive one plan of turns and one estimate of who receives each turn. On flat ground
-no repeater publishes, and nothing changes.
+The figures are message p99 / position p95 / map fill p95, in seconds. `north`, `south`, `west` and `east` are `millbrook`'s nodes and load, moved and turned
+to other parts of the elevation file, with each repeater on the highest point within 1 km. In the first three, a tenth of the radios have at most 4 repeaters in range.
+
+## What terrain is like
+
+A link between repeaters is in line of sight, with a margin of 35 to 65 dB, or mostly below 10 dB. So is a reader's. The share of a zone's readers that have
+a repeater in range follows that repeater's margin to the zone's own, with little variation among the five valleys:
+
+| Margin to the zone's repeater | None | 0 to 15 dB | 15 to 30 | 30 to 45 | 45 to 60 | Above | Its own zone |
+|---|---|---|---|---|---|---|---|
+| Readers in range, 3 to 12 km away | 0.03 to 0.26 | 0.15 to 0.49 | 0.22 to 0.69 | 0.35 to 0.78 | 0.41 to 0.73 | 0.43 to 0.84 | 0.88 to 0.98 |
+
+`access/link_model.py` has one table for all of them.
+
+## Design
+
+- **A `LINKS` cell** has a repeater's margin to each other one, in 3 bits. A repeater writes it if two of its margins are 25 dB off the distance model, or three others have written theirs.
+  No repeater of `millbrook` or `wide` has even one such link, so flat meshes send the same frames as before; `district` has the same history hash.
+- **One plan**, derived alike by all. A repeater's weight grows with its share of the paths between zones. Each gets one turn, and up to three more
+  where its gain exceeds its partners' loss. No threshold says what a bridge is, and valleys that terrain isolates share a turn among three or four. It takes 0.1 s to compute.
+- **A lost repeater** is reported by its best neighbour, and refutes that with a later stamp, as in SWIM. Of three crashed bridges, all had given up their turns after 400 s.
+- **A weak reader** marks its reports, and the repeaters that capture them send its messages and summaries themselves.
+
+## A model chose the plan
+
+It draws receptions from the channel's gains and has the product's rules for rows and messages, but no repair and no cold start. For 0.5.0's rules it gives a position p95
+of 214 s on `millbrook` and 1,026 s on `hills`. Position p95 / map fill p95:
+
+| Variant | `hills` | Geometric mean of five valleys |
+|---|---|---|
+| Pairs and zones by distance | 1,026 / 1,974 | 505 / 1,359 |
+| Those pairs, and the true reception shares | 541 / 1,213 | 458 / 1,306 |
+| Random pairs in each lap, and the true shares | 549 / 1,650 | |
+| Pairs from links, one turn each | 594 / 1,314 | 513 / 1,396 |
+| Further turns where they pay | 363 / 1,100 | 390 / 1,123 |
+| That, with links of 2 bits instead of 3 | 398 / 1,234, from 334 / 1,005 | 382 / 1,172, from 359 / 1,038 |
+| Weights to the power 1.5; 2; 3 with a floor of 0.5 | 306; 299; 299 | 360; 386; 390 |
+| **Squared weights with a floor of 0.3** | 285 / 950 | 362 / 1,105 |
+| **An own send serves the readers in range, not a share of all** | 280 / 741, from 296 / 967 | 328 / 933, from 350 / 1,046, in four valleys |
+| A repeater that knows every reader's copies | 249 / 683 | 261 / 650 |
+
+Without the floor, cubed weights put 26 repeaters into one turn. The model prefers the power 1.5 by a little, but real bridges then had 1 or 2 turns, which messages and liveness sets filled.
+No gain came from ordering the turns, from weighing zones by their readers, or from discounting overheard rows for weak readers (368 s against 328 s).
+
+Messages in the model, over five valleys:
+
+| Variant | Deliveries over 40 s | Sends of a message |
+|---|---|---|
+| The value of a send, from links | 1.15% | 17.3 |
+| Half the value; twice the readers' | 2.19%; 0.95% | 13.8; 19.6 |
+| A reader is in any of its nearest zones; or in that of each repeater that hears it | 1.32%; 1.18% | 17.8; 17.4 |
+| Each repeater sends for all radios that it hears | 0.83% | 19.5 |
+| **Only for those that mark their reports**, and less for large channels and for repeaters | 0.74% | 16.0 |
+
+## What real nodes added
+
+`hills`, seed 13, single runs:
+
+| Step | Length | Result | Why it was not enough |
+|---|---|---|---|
+| 0.6.0 before | 4,500 s | 107 / 1,604 / 2,693 | |
+| Cells and plan, weights to the power 1.5 | 2,700 s | 87 / 962 / 1,794 | The last cell crossed the ridge after 850 s. Until then up to 22 plans were in use |
+| Checks of the held cells; the marker; half the value of a send | 2,700 s | 213 / 454 / 1,605 | One plan after 550 s, but bridges had too few turns |
+| Squared weights, the whole value | 1,800 s | 36 / 534 / 1,496 | |
+| Links also estimate the zones before the first plan | 1,800 s | 45 / 474 / 1,496 | |
+| The floor | 1,800 s | 65 / 447 / 1,258 | |
+| The first plan without its delay; or cells after 4 laps and half the checks | 1,800 s | 43 / 456 / 1,227; 40 / 474 / 1,331 | No difference |
+
+**False reports of a lost repeater** came every 10 minutes at first: the plan jammed a link against its own estimate, or a relaying radio did. A report now
+also needs the absence of indirect evidence, and twice the time if the link has not worked under this plan. About one in 20 minutes remains, and costs two cells.
+
+**A returning bridge jammed the mesh.** It took the four turns of the plan on its disk, its victims were reported as lost, and 20 cells followed in 6 minutes.
+After an absence, a repeater now takes one random turn in a lap until a neighbour's checks equal its own.
+
+**The marker on flat ground** gave `wide` a message p99 of 101 s in one run, against at most 61 s. The slow messages were not to marked radios, so it had no gain there, and it is sent only where links are published.
+
+**Wrong guesses.** That collisions would hide links from the measurement: after six laps, one end or the other had heard 95% of the weakest ones and 98% or more of the strong.
+That relaying radios jam the cold start: those long frames were peer frames. That a model without a cold start predicts a whole run: see below.
