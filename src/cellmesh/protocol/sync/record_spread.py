@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from cellmesh.protocol.access.coverage import UPSTREAM_MISS_SHARE, Coverage
 from cellmesh.protocol.context import NodeContext
-from cellmesh.protocol.core.recipients import list_recipients
+from cellmesh.protocol.core.recipients import is_direct, list_recipients
 from cellmesh.protocol.core.records import POSITION, Message, Receipt
 from cellmesh.protocol.core.store import RecordStore
 
@@ -24,6 +24,7 @@ AHEAD_SHARE = 0.2  # A zone to which no sender was as near counts so much, in ra
 UPSTREAM_REPEATER_MISS_SHARE = 0.1
 # On terrain, each overheard send leaves more value, and the weak readers have their own term.
 MEASURED_REPEATER_WEIGHT = 0.4
+MEASURED_DIRECT_WEIGHT = 3  # Its one reader may be behind a ridge, and a receipt ends the sends.
 WEAK_SHARE_EXPONENT = 0.6  # So that one weak reader of a large channel is worth a send.
 OWN_WEAK_SHARE = 0.85  # A weak reader receives this share of this repeater's turns,
 OTHER_WEAK_SHARE = 0.1  # and this share of any other's.
@@ -89,7 +90,9 @@ def create_spread(
     """A reader without a known position is as likely to be in any zone."""
     positions = store.cells[POSITION]
     authors, readers = [record.owner], list(list_recipients(context.network, record.recipient))
-    weight = 1 if coverage.is_measured else max(1, len(readers)) ** READER_COUNT_EXPONENT
+    weight = max(1, len(readers)) ** READER_COUNT_EXPONENT
+    if coverage.is_measured:
+        weight = MEASURED_DIRECT_WEIGHT if is_direct(record.recipient) else 1
     weight *= PREFERRED_WEIGHT if context.prefers_messages else 1
     if isinstance(record, Receipt):
         authors, readers, weight = readers, authors, RECEIPT_WEIGHT
