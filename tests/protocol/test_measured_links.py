@@ -205,6 +205,17 @@ def test_returning_bridge_takes_one_turn_until_a_neighbour_has_the_same_cells(no
         assert len(bridge.colours) == turn_count
 
 
+def test_returning_bridge_does_not_follow_its_old_plan_while_the_new_one_is_pending(nodes):
+    bridge = Repeater(nodes[BRIDGES[0]], create_cells())
+    bridge.now_us = 10 * bridge.lap_us
+    bridge.run_laps(2)
+    bridge.store.set_cell(create_cell(0, bridge.now_us // 1000, BRIDGES[1:]), 0)
+    bridge.run_laps(1)
+    bridge.receive_checks(bridge)
+    bridge.run_laps(1)
+    assert len(bridge.colours) == 1
+
+
 def test_turn_is_not_taken_to_reach_the_near_zone_behind_the_ridge(nodes):
     repeater = Repeater(nodes[WEST[-1]], create_cells())
     repeater.run_laps(SWITCH_DELAY_LAPS + 1)

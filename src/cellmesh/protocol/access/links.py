@@ -71,7 +71,7 @@ class LinkTable:
         self._cells: list[Cell | None] = []
         self._has_heard_checks = False
         self._isolated_us = 0  # When this repeater last heard no other.
-        self._are_cells_confirmed = False  # Since then, by their stamps or by another's checks.
+        self._is_plan_confirmed = False  # Since then, by its cells' stamps or by another's checks.
         self._changed_us = 0  # When `_cells` did.
         self._write_us = MEASUREMENT_LAPS * grid.lap_us  # No cell is written before this.
         self._planned_model: LinkModel | None = None
@@ -84,7 +84,7 @@ class LinkTable:
         """Return this repeater's colours in a lap that starts at that mesh time, given a plan."""
         self._update_model(now_us)
         if self._neighbours.list_relays(now_us).keys().isdisjoint(self._grid.repeaters):
-            self._isolated_us, self._are_cells_confirmed = now_us, False
+            self._isolated_us, self._is_plan_confirmed = now_us, False
             return set()
         cells = list(filter(None, self._cells))
         if self.model != self._planned_model and 2 * len(cells) >= len(self._cells):
@@ -101,8 +101,8 @@ class LinkTable:
             return set()
         # After an absence the cells may be outdated, and their plan would jam the present one.
         isolated_us = lap_start_us - (now_us - self._isolated_us) - self._grid.lap_us
-        self._are_cells_confirmed |= all(x.stamp * MILLISECOND_US > isolated_us for x in cells)
-        turns = self.plan.turns if self._are_cells_confirmed else ()
+        self._is_plan_confirmed |= all(x.stamp * MILLISECOND_US > isolated_us for x in cells)
+        turns = self.plan.turns if self._is_plan_confirmed else ()
         colours = {colour for colour, senders in enumerate(turns) if self._zone in senders}
         return colours or {rng.randrange(self._grid.colour_count)}
 
@@ -144,7 +144,7 @@ class LinkTable:
             return None
         probability = MIN_CHECK_PROBABILITY
         is_complete = all(self._cells[zone] for zone in np.flatnonzero(self.model.is_sender))
-        if not is_complete or (self.plan is not None and not self._are_cells_confirmed):
+        if not is_complete or (self.plan is not None and not self._is_plan_confirmed):
             probability = MISSING_CHECK_PROBABILITY
         elif now_us < self._changed_us + SWITCH_DELAY_LAPS * self._grid.lap_us:
             probability = RECENT_CHECK_PROBABILITY
@@ -155,7 +155,7 @@ class LinkTable:
         self._has_heard_checks = True
         self._update_model(now_us)
         own_checks = self._compute_checks(salt)
-        self._are_cells_confirmed |= own_checks == item.checks
+        self._is_plan_confirmed |= own_checks == item.checks and self.model == self._planned_model
         checks = zip(self._cells, own_checks, item.checks, strict=False)
         return [cell for cell, own_check, check in checks if cell and own_check != check]
 
@@ -176,7 +176,7 @@ class LinkTable:
         neighbour = self._neighbours.get(self._grid.repeaters[zone])
         if neighbour is not None and neighbour.heard_us > now_us - self._neighbours.timeout_us:
             return min(1 + int(max(0, neighbour.margin_db)) // LEVEL_STEP_DB, MAX_LEVEL)
-        if self.model is None or self.model.is_lost[zone] or not self._are_cells_confirmed:
+        if self.model is None or self.model.is_lost[zone] or not self._is_plan_confirmed:
             return old_level
         if old_level == LOST_LEVEL:  # That repeater has written since, so only the link has failed.
             return 0
