@@ -130,6 +130,13 @@ def test_send_to_a_weak_reader_keeps_its_value_until_this_repeater_has_sent(rela
     assert compute_send_value(relay, coverage, OWN + 5, [*senders, OWN, OWN], {21}) < 1
 
 
+def test_direct_message_on_terrain_is_worth_more(relay, coverage):
+    senders = [OWN - 2, OWN + 2]
+    value = compute_send_value(relay, coverage, OWN, senders)
+    coverage.is_measured = True
+    assert compute_send_value(relay, coverage, OWN, senders) > 2 * value
+
+
 def test_position_that_has_lasted_goes_before_an_equally_exposed_new_one(relay, coverage):
     selector = RowSelector(relay.context, relay.grid, relay.state, coverage)
     relay.state.note_alive([20, 30], 0, 0)
