@@ -8,11 +8,12 @@ import pytest
 from cellmesh.protocol.access.coverage import Coverage
 from cellmesh.protocol.access.links import (
     MEASUREMENT_LAPS,
+    MIN_SILENT_LAPS,
     SWITCH_DELAY_LAPS,
     LinkTable,
     merge_cells,
 )
-from cellmesh.protocol.access.neighbours import NEIGHBOUR_TIMEOUT_LAPS, Neighbours
+from cellmesh.protocol.access.neighbours import Neighbours
 from cellmesh.protocol.access.turn_plan import MAX_TURN_COUNT, plan_turns
 from cellmesh.protocol.core.records import LINKS, LOST_LEVEL, SITE, Cell
 from cellmesh.protocol.provisioning import Enrolment, NodeKind, provision_network
@@ -146,8 +147,9 @@ def test_repeater_publishes_once_three_others_have(nodes):
 
 def test_best_neighbour_reports_a_silent_bridge_and_then_its_return(monitor):
     bridge = BRIDGES[0]
-    assert monitor.run_laps(NEIGHBOUR_TIMEOUT_LAPS, silent=[bridge]) == []
-    (cell,) = monitor.run_laps(30, silent=[bridge])
+    assert monitor.run_laps(MIN_SILENT_LAPS, silent=[bridge]) == []
+    (cell,) = monitor.run_laps(1, silent=[bridge])
+    assert monitor.run_laps(30, silent=[bridge]) == []
     assert cell.value == create_cell(monitor.address, lost=[bridge]).value
     assert count_turns(monitor.links.plan)[bridge] == 0
     assert [cell.value for cell in monitor.run_laps(30)] == [create_cell(monitor.address).value]
@@ -157,7 +159,7 @@ def test_best_neighbour_reports_a_silent_bridge_and_then_its_return(monitor):
 def test_silent_bridge_of_which_others_bring_evidence_is_not_reported(monitor):
     for _ in range(10):
         monitor.evidence_us[BRIDGES[0]] = monitor.now_us
-        assert monitor.run_laps(5, silent=BRIDGES[:1]) == []
+        assert monitor.run_laps(MIN_SILENT_LAPS, silent=BRIDGES[:1]) == []
 
 
 def test_repeater_that_is_reported_as_lost_writes_a_later_cell(monitor):

@@ -14,7 +14,6 @@ import numpy as np
 
 from cellmesh.protocol.access.link_model import LEVEL_STEP_DB, MAX_LEVEL, OWN_LEVEL, LinkModel
 from cellmesh.protocol.access.neighbours import (
-    NEIGHBOUR_TIMEOUT_LAPS,
     PATH_LOSS_DB_PER_DECADE,
     Neighbours,
 )
@@ -35,6 +34,8 @@ MIN_WRITE_INTERVAL_LAPS = 2
 SWITCH_DELAY_LAPS = 4  # From a cell's stamp to its plan, so that all repeaters switch in one lap.
 MAX_SWITCH_DELAY_LAPS = 10  # While further cells keep arriving.
 MIN_MONITORED_SHARE = 0.6  # Of a repeater's turns, at a repeater that may report it as lost.
+SILENT_TURN_COUNT = 7  # Of a lost repeater, so that a bridge is reported sooner,
+MIN_SILENT_LAPS = 3  # but not in less time, or sooner after a change of the plan.
 RANK_DELAY_LAPS = 2  # For each repeater that receives it better, and so reports it first.
 
 # Of sending the checks of the held cells in a turn: while one is missing, or recent, and otherwise.
@@ -174,7 +175,8 @@ class LinkTable:
 
     def _measure_level(self, zone: int, old_level: int, evidence_us: int, now_us: int) -> int:
         neighbour = self._neighbours.get(self._grid.repeaters[zone])
-        if neighbour is not None and neighbour.heard_us > now_us - self._neighbours.timeout_us:
+        since_us = now_us - MIN_SILENT_LAPS * self._grid.lap_us
+        if neighbour is not None and (neighbour.heard_us > since_us or self.plan is None):
             return min(1 + int(max(0, neighbour.margin_db)) // LEVEL_STEP_DB, MAX_LEVEL)
         if self.model is None or self.model.is_lost[zone] or not self._is_plan_confirmed:
             return old_level
@@ -183,18 +185,20 @@ class LinkTable:
         # The plan may jam a link against the estimate, unless it has delivered a turn.
         is_confirmed = neighbour is not None and neighbour.heard_us > self._planned_us
         timeout_us = self._get_timeout_us(zone) * (1 if is_confirmed else 2)
-        is_lost = old_level and now_us > max(self._planned_us, evidence_us) + timeout_us
+        min_us = self._planned_us + MIN_SILENT_LAPS * self._grid.lap_us
+        is_lost = old_level and now_us > max(min_us, evidence_us + timeout_us)
         return LOST_LEVEL if is_lost else old_level
 
     def _get_timeout_us(self, zone: int) -> float:
         """Return after how long a silence this repeater reports that of `zone` as lost."""
-        if self.plan is None or not any(zone in senders for senders in self.plan.turns):
+        if self.plan is None or not (turn_count := sum(zone in x for x in self.plan.turns)):
             return math.inf
         shares = self.plan.shares[zone, len(self._cells) :]
         if shares[self._zone] < MIN_MONITORED_SHARE:
             return math.inf
         rank: int = np.argsort(-shares, kind="stable").tolist().index(self._zone)
-        return (NEIGHBOUR_TIMEOUT_LAPS + RANK_DELAY_LAPS * rank) * self._grid.lap_us
+        lap_count = max(MIN_SILENT_LAPS, SILENT_TURN_COUNT / turn_count)
+        return (lap_count + RANK_DELAY_LAPS * rank) * self._grid.lap_us
 
     def _is_outdated(self, model: LinkModel, old_levels: bytes, levels: list[int]) -> bool:
         """A changed margin waits for the pending plan, which it would otherwise postpone."""
