@@ -48,14 +48,14 @@ def test_renewal_is_repeated_until_a_peer_sends_its_evidence(is_acknowledged, ex
     renewals.peers = {1}
     origin = FrameOrigin(1, 0, 11 * LIVENESS_STEP_US, True)
     renewals.note_sent_steps(list_steps([LivenessSet(10, range(2), ())]), 11, 0)
-    renewals.note_repeater_steps(origin, list_steps([LivenessSet(10, range(2), ())]))
+    renewals.note_relay_steps(origin, list_steps([LivenessSet(10, range(2), ())]))
     steps = list_steps([LivenessSet(21, range(2), ((1, 11),))])
     for now_us in range(100, 120):
         if renewals.is_due(steps[:2], 22, now_us):
             renewals.note_sent_steps(steps, 22, now_us)
             sent_count += 1
         elif is_acknowledged:
-            renewals.note_repeater_steps(origin, steps)
+            renewals.note_relay_steps(origin, steps)
     assert sent_count == expected_count
 
 

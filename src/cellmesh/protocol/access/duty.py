@@ -21,7 +21,8 @@ BALANCE_KEY = "airtime"
 class Priority(Enum):
     """The share of the bucket's range that a limited node's frame must leave."""
 
-    CALL = 0  # A call for help, and evidence.
+    CALL = None  # A call for help may also use the reserve for the notice of a shutdown.
+    EVIDENCE = 0
     LOCAL = 0.1  # Mail, at a node that takes part in no sweep of repeaters.
     TRANSIT = 0.25  # Mail, in a turn that is sent anyway or is overdue.
     CELL = 0.35  # Other cells, in such a turn.
@@ -77,8 +78,9 @@ class AirtimeBudget:
         max_jitter_us = min(grid.airtimes_us[SlotKind.TURN] // 2, spare_us // 6)
         self._max_jitter_us = max_jitter_us if grid.are_turns_limited else 0
         self._range_us = min(spare_us, MAX_RANGE_TURNS * grid.airtimes_us[SlotKind.TURN])
-        self.saved_us = 0  # For a long frame, from all priorities but `CALL`.
-        self.is_ending = False  # Then the reserve for the notice is available.
+        self.saved_us = 0  # For a long frame, from all but calls and evidence,
+        self.is_saving_first = False  # and with this from those too.
+        self.is_ending = False  # Then no reserve is kept.
         self.turn_jitter_us = 0  # The airtime that a relay saves in addition before its next turn.
         # Then the record has no margin for unsynced frames, so the next frame needs a sync.
         self.is_record_exact = (
@@ -99,10 +101,12 @@ class AirtimeBudget:
         return min(self._capacity_us, self._balance_us + (now_us - self._updated_us) * self._rate)
 
     def get_available_us(self, priority: Priority, now_us: int) -> int:
-        reserve_us = 0 if self.is_ending else self.notice_reserve_us
-        if priority is not Priority.CALL:
-            reserve_us += max(round(priority.value * self._range_us), self.saved_us)
-        return int(self.get_balance_us(now_us) - reserve_us)
+        reserve_us = self.saved_us * (self.is_saving_first or bool(priority.value))
+        if priority.value is not None:
+            reserve_us = max(reserve_us, round(priority.value * self._range_us))
+        if reserve_us or priority is not Priority.CALL:
+            reserve_us += self.notice_reserve_us
+        return int(self.get_balance_us(now_us) - reserve_us * (not self.is_ending))
 
     def can_afford(self, airtime_us: int, priority: Priority, now_us: int) -> bool:
         return airtime_us <= self.get_available_us(priority, now_us)

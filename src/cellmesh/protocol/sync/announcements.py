@@ -130,6 +130,12 @@ class KeyAnnouncer:
             slot = opened[0].slot if opened else read_clock_slot(payload)
             self._note_other_key(slot, margin_db, request_us, now_us)
 
+    def is_due_before(self, end_us: int, is_relay: bool) -> bool:
+        """Return whether an announcement is likely to be sent before `end_us`."""
+        is_turn_due = is_relay and (self._is_turn_due or self._turn_progress.has_started)
+        turn_us = self._own_budget.get_available_us(ANSWER_RESERVE_TURNS)
+        return self.answer_us < end_us or (is_turn_due and turn_us < end_us)
+
     def claim_turn(self, now_us: int) -> bool:
         """Return whether this relay's turn is an announcement."""
         if not (self._is_turn_due or self._turn_progress.has_started):

@@ -238,6 +238,7 @@ class Repair:
         lacked_numbers = set(item.numbers)
         for message in item.select_messages(ring):
             needs_body = self._needs_body(member, message)
+            needs_body &= not origin.is_turn or self.is_answer_needed(origin, message, now_us)
             self._offer_record(
                 message if needs_body else message._replace(body=None), demand, now_us
             )
@@ -331,21 +332,23 @@ class Repair:
             for each in item.select_messages(self._state.store.rings.get(item.sender, {}))
         ]
 
-    def add_sweep(self, body: FrameBody, reserved_bits: int, recent_count: int = 0) -> None:
+    def add_sweep(
+        self, body: FrameBody, reserved_bits: int, recent_count: int = 0, topic: int = ALL_TOPIC
+    ) -> None:
         """Add a filter of some range of all records, for radios that hold what no relay does.
 
-        With `recent_count`, the range has so many of the newest.
+        With `recent_count`, the range has so many of the newest of `topic`.
         """
-        rng, end = self._context.rng, find_settled_bound(ALL_TOPIC, body, self._grid)
-        entries = self.index.list_entries(ALL_TOPIC, 0, end)
+        rng, end = self._context.rng, find_settled_bound(topic, body, self._grid)
+        entries = self.index.list_entries(topic, 0, end)
         if not recent_count and len(entries) > SWEEP_RECORD_COUNT and rng.random() < 0.5:
             # The slack of one long range would round most draws to a few bounds.
             older = entries[: rng.randrange(1, len(entries)) + SWEEP_SLACK_COUNT]
             end = split_range(older, 0, end, [SWEEP_SLACK_COUNT])[-1] or end
-            entries = self.index.list_entries(ALL_TOPIC, 0, end)
+            entries = self.index.list_entries(topic, 0, end)
         start = split_range(entries, 0, end, [recent_count or SWEEP_RECORD_COUNT])[-1]
         entries = [each for each in entries if each.key >= start]
-        self._add_filter(body, Filter(ALL_TOPIC, start, end, 0, 0), entries, reserved_bits)
+        self._add_filter(body, Filter(topic, start, end, 0, 0), entries, reserved_bits)
 
     def _remove_held_numbers(self, item: MissingMessages) -> MissingMessages:
         """Neighbours would answer for those too. After a lost disk, a number may be ambiguous."""

@@ -191,7 +191,7 @@ class Phase(IntEnum):
 class TurnReport(NamedTuple):
     """In each turn under a duty cycle limit. An age counts turn slots back from the frame's."""
 
-    previous_age: int  # Of the sender's last turn, or 0.
+    previous_age: int  # Of the sender's last turn with records, or 0.
     heard_ages: tuple[int, ...]  # Of the turns with records that it has received. Ascending.
     phase: Phase = Phase.NONE
     is_late: bool = False  # The phase is `DOWN`, of the previous period's sweep.

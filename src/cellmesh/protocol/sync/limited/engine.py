@@ -2,6 +2,7 @@
 
 from cellmesh.protocol.access.backbone import RENEWAL_MARGIN_DB
 from cellmesh.protocol.access.duty import Priority
+from cellmesh.protocol.access.neighbours import GOOD_MARGIN_DB
 from cellmesh.protocol.access.slots import LIMITED_TURN_COUNT, SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
@@ -63,13 +64,14 @@ class LimitedGossip(Gossip):
         )
         self._session_ids: dict[int, int] = {}  # By relay.
         self._heard_phase = Phase.NONE
-        self._has_siblings = False
         self._is_triggered = False  # The last frame has brought a call, or made a stage due.
         self._control_us = self._request_us = self._window_us = DISTANT_PAST_US
 
     def _receive_items(self, frame: Frame, margin_db: float, now_us: int) -> None:
         origin, neighbour = frame.origin, self._neighbours.get(frame.origin.sender)
-        is_returned = now_us > (neighbour.turn_us if neighbour else 0) + 2 * SWEEP_PERIOD_US
+        since_us = now_us - 3 * SWEEP_PERIOD_US // 2
+        is_returned = neighbour is None or neighbour.turn_us < since_us
+        is_alone = not self._session_ids or self._dispatcher.turn_us < since_us
         super()._receive_items(frame, margin_db, now_us)
         items = frame.items
         report = next((each for each in items if isinstance(each, TurnReport)), None)
@@ -82,15 +84,21 @@ class LimitedGossip(Gossip):
         if report is None or not origin.is_turn or origin.sender not in self._neighbours:
             return
         builder, turn = self._builder, self.grid.count_slots(SlotKind.TURN, frame.slot)
-        if builder.log.note_heard_turn(origin.sender, turn, report, Update in map(type, items)):
-            if self._context.is_repeater:  # Its peers repeat what it reports as lost.
-                builder.needs_filter |= is_returned and margin_db > RENEWAL_MARGIN_DB
-            else:
-                builder.needs_filter |= neighbour is self._backbone.get_parent()
+        is_missed = builder.log.note_heard_turn(
+            origin.sender, turn, report, Update in map(type, items)
+        )
         # A relay that has restarted has lost its queue.
-        session_id = self._session_ids.get(origin.sender, origin.session_id)
-        builder.needs_filter |= session_id != origin.session_id
+        is_absence = self._session_ids.get(origin.sender, origin.session_id) != origin.session_id
         self._session_ids[origin.sender] = origin.session_id
+        neighbour = self._neighbours[origin.sender]
+        is_parent, is_near = (
+            neighbour is self._backbone.get_parent(),
+            neighbour.margin_db > GOOD_MARGIN_DB,
+        )
+        is_absence |= is_returned and (is_parent or is_alone or is_near)
+        # A repeater's peers repeat what it reports as lost.
+        if is_absence or (is_missed and is_parent and not self._context.is_repeater):
+            builder.filters.note_missed_turn(is_absence, now_us)
         self._note_stage(origin, report, now_us)
         if isinstance(self.relay, LimitedRelay):
             builder.log.apply_report(self.relay.queue, origin.sender, turn, report)
@@ -102,7 +110,7 @@ class LimitedGossip(Gossip):
         sweep.note_turn(origin.sender, stage, report.height, is_child, now_us)
         self._heard_phase = report.phase or self._heard_phase
         if origin.sender == sweep.parent:
-            self._has_siblings = report.has_branches
+            sweep.has_siblings = report.has_branches
         if self.relay and sweep.find_due_stage(origin.time_us, now_us) not in (None, sweep.sent):
             self._trigger_turn()
 
@@ -111,7 +119,7 @@ class LimitedGossip(Gossip):
         self._is_triggered = True
 
     def _is_answer_needed(self, origin: FrameOrigin, record: Record, now_us: int) -> bool:
-        """Return whether to answer a filter with `record`. Few nodes hold all of the mesh's."""
+        """Return whether the sender of a filter or request gets `record`, which it lacks."""
         if (member := self._state.directory.get_member(origin.sender)) is None:
             return True
         topics = {CELLS_TOPIC, *map_recipient_names(self._context.network, member)}
@@ -125,18 +133,18 @@ class LimitedGossip(Gossip):
 
     def _find_turn(self, first_slot: int, now_us: int) -> int:
         """Rare turns need no colours. In a chain, successive hops take successive turns."""
-        grid, route = self.grid, self._backbone.route
+        grid, sweep = self.grid, self._builder.sweep
         relays = self._neighbours.list_relays(now_us)
         near = [key for key, each in relays.items() if each.margin_db > RENEWAL_MARGIN_DB]
         rival_count = sum((x in grid.initial_colours) == self._context.is_repeater for x in near)
         if not self._context.is_repeater:
             indexes = range(RADIO_TURN_INDEX * self._backbone.hears_repeater, LIMITED_TURN_COUNT)
-        elif route is None or self._has_siblings or rival_count > CHAIN_NEIGHBOUR_COUNT:
+        elif not self._is_triggered or sweep.has_siblings or rival_count > CHAIN_NEIGHBOUR_COUNT:
             indexes = range(RADIO_TURN_INDEX)
         else:
-            index = (-1 if self._heard_phase is Phase.UP else 1) * route.cost % RADIO_TURN_INDEX
+            index = (1 if self._heard_phase is Phase.UP else -1) * sweep.height % RADIO_TURN_INDEX
             indexes, rival_count = range(index, index + 1), 0
-        count = max(1 + rival_count * 3 // 2, 1 if self._is_triggered else 1 + len(indexes))
+        count = max(1 + rival_count * 3 // 2, 1 if self._is_triggered else 2 * len(indexes))
         self._is_triggered, first = False, grid.count_slots(SlotKind.TURN, first_slot)
         turns = range(first, first + LIMITED_TURN_COUNT * count)
         own_turns = [each for each in turns if each % LIMITED_TURN_COUNT in indexes][:count]
@@ -175,30 +183,34 @@ class LimitedGossip(Gossip):
         budget, grid, kind = self._budget, self.grid, self.grid.get_kind(slot)
         budget.is_ending, airtime_us = self._state.is_ended, grid.airtimes_us[SlotKind.REPORT]
         # Shorter frames would take the airtime for which an announcement of the key waits.
-        is_saving = self._announcer.answer_us < now_us + OVERDUE_LAPS * grid.turn_interval_us
+        end_us = now_us + OVERDUE_LAPS * grid.turn_interval_us
+        is_saving = self._announcer.is_due_before(end_us, self.relay is not None)
+        # A call under a key that no relay is heard with may reach nobody.
+        budget.is_saving_first = self._dispatcher.is_cut_off(now_us) or not self._dispatcher.turn_us
         budget.saved_us = is_saving * round(MAX_ANSWER_TURNS * grid.airtimes_us[SlotKind.TURN])
         if activity in (Activity.TURN, Activity.WINDOW):  # Those frames are cut to the balance.
-            return budget.can_afford(airtime_us, Priority.CALL, now_us)
+            return budget.get_balance_us(now_us) >= airtime_us
         if self._state.is_ended and kind is SlotKind.REPORT:
             return budget.can_afford(airtime_us, Priority.CALL, now_us)
         if activity is Activity.REPORT and self.relay is None:
             # A window is evidence too, so a report takes no airtime for which a record waits.
             is_heard = now_us < self._window_us + SWEEP_PERIOD_US
             is_needless = is_heard and self._window.has_due_records(False, now_us)
-            return not is_needless and budget.can_afford(airtime_us, Priority.CALL, now_us)
+            return not is_needless and budget.can_afford(airtime_us, Priority.EVIDENCE, now_us)
         return self._claim_control_frame(grid.airtimes_us[kind], now_us)
 
     def _claim_control_frame(self, airtime_us: int, now_us: int) -> bool:
         """Return whether to send an extra report, a probe, or a window without records."""
         idle_laps = (now_us - self._control_us) / self.grid.turn_interval_us
-        priority = Priority.LOCAL if idle_laps >= OVERDUE_LAPS else Priority.MAIL
+        is_overdue = idle_laps >= OVERDUE_LAPS * (2 if self._state.unacknowledged else 1)
+        priority = Priority.LOCAL if is_overdue else Priority.MAIL
         if is_due := 2 * idle_laps >= 1 and self._budget.can_afford(airtime_us, priority, now_us):
             self._control_us = now_us
         return is_due
 
     def _claim_announcement(self, now_us: int) -> bool:
-        airtime_us = self.grid.airtimes_us[SlotKind.TURN]
-        is_affordable = self._budget.can_afford(airtime_us, Priority.CALL, now_us)
+        airtime_us = self.grid.airtimes_us[SlotKind.TURN] + self._budget.notice_reserve_us
+        is_affordable = self._budget.get_balance_us(now_us) >= airtime_us
         return is_affordable and super()._claim_announcement(now_us)
 
     def _needs_sets(self, now_us: int) -> bool:
@@ -208,7 +220,7 @@ class LimitedGossip(Gossip):
         return (
             self.relay is None
             and now_us >= self._request_us + self.grid.turn_interval_us
-            and (self._builder.needs_filter or now_us >= self._repair.get_due_us(is_mail_only=True))
+            and now_us >= min(self._builder.filters.due_us, self._repair.get_due_us(True))
         )
 
     def _build_window(self, slot: int, now_us: int) -> OutgoingFrame | None:
@@ -222,9 +234,10 @@ class LimitedGossip(Gossip):
             return None
         if self._needs_sets(now_us):
             sets = self._liveness.build_sets(body, now_us)
-            if allowance.can_afford(sum(map(body.count_bits, sets)), Priority.CALL):
+            if allowance.can_afford(sum(map(body.count_bits, sets)), Priority.EVIDENCE):
                 self._liveness.add_sets(body, sets, now_us)
-        if self._needs_requests(now_us) and allowance.can_afford(FILTER_BITS, Priority.LOCAL):
+        request_bits = FILTER_BITS * (1 + 2 * (now_us >= self._builder.filters.due_us))
+        if self._needs_requests(now_us) and allowance.can_afford(request_bits, Priority.LOCAL):
             self._add_window_requests(allowance)
         if body.items:
             self._window_us = now_us
@@ -240,8 +253,8 @@ class LimitedGossip(Gossip):
         calls = list(filter(is_pressing, records))
         attempt_count = min(map(self._window.count_attempts, calls or records))
         priority, first = Priority.LOCAL, records
-        if self._state.is_ended or (calls and attempt_count < EAGER_CALL_COUNT):
-            priority, first = Priority.CALL, records[:1]
+        if (call := next(filter(self._is_new_call, calls), None)) or self._state.is_ended:
+            priority, first = Priority.CALL, records[: records.index(call or records[0]) + 1]
         elif attempt_count and not calls and now_us < self._window_us + SWEEP_PERIOD_US:
             priority = Priority.MAIL
         size_bits = 0
@@ -258,20 +271,27 @@ class LimitedGossip(Gossip):
         if route is not None and body.add_item(route):
             backbone.note_advertisement(False, now_us)
 
+    def _is_new_call(self, record: Record) -> bool:
+        is_own = record.key in self._state.unacknowledged
+        return is_own and self._window.count_attempts(record) < EAGER_CALL_COUNT
+
     def _add_window_requests(self, allowance: FrameAllowance) -> None:
         body, now_us = allowance.frame.body, allowance.now_us
         allowance.limit_size(Priority.LOCAL)
         item_count = len(body.items)
         self._repair.add_requests(body, 0, now_us)
-        if self._builder.needs_filter:
-            self._repair.add_sweep(body, 0, FILTER_RECORD_COUNT)
+        if now_us >= self._builder.filters.due_us:
+            self._builder.filters.note_send(now_us)
+            for topic in (*self._state.directory.own_recipients, CELLS_TOPIC):
+                self._repair.add_sweep(body, 0, FILTER_RECORD_COUNT, topic)
         if len(body.items) > item_count or not item_count:
-            self._request_us, self._builder.needs_filter = now_us, False
+            self._request_us = now_us
 
     def _update_peers(self, relay: Relay, now_us: int) -> None:
         assert isinstance(relay, LimitedRelay)
         backbone, queue, relays = self._backbone, relay.queue, self._neighbours.list_relays(now_us)
-        self._turns.peers = self._liveness.renewals.peers = backbone.list_renewal_peers(now_us)
+        self._turns.peers = backbone.list_renewal_peers(now_us)
+        self._liveness.renewals.peers = self._turns.peers.intersection(self.grid.repeaters)
         relay.set_peers(self._turns.peers, len(relays), len(relays.keys() - self.grid.repeaters))
         if relays:  # Only a relay can echo.
             relay.repeat_own_records(now_us)

@@ -8,7 +8,7 @@ from functools import cached_property
 
 import numpy as np
 
-from cellmesh.protocol.sync.limited.renewals import Renewals, Steps, list_steps
+from cellmesh.protocol.sync.limited.renewals import SWEEP_HOP_COUNT, Renewals, Steps, list_steps
 from cellmesh.protocol.sync.limited.sweep import GATHERING_US, SWEEP_PERIOD_US
 from cellmesh.protocol.sync.liveness import Liveness, build_set
 from cellmesh.protocol.wire.frame_codec import FrameBody
@@ -16,10 +16,6 @@ from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, FrameOrigin, Livenes
 
 MAX_LOSS_STEPS = 1  # Of an owner that missed this sweep's gathering.
 EXACT_ALLOWANCE_BITS = 48  # Small meshes keep the exact ages.
-# With empty buckets, renewals cross about so many hops in the timeout, and so many in a step. Fewer
-# repeaters leave their first evidence to the sweeps, and so have airtime for an early call.
-COLD_START_HOP_COUNT = 16
-HOPS_PER_STEP = 3
 
 
 def choose_sets(body: FrameBody, steps: Steps) -> list[LivenessSet]:
@@ -44,9 +40,8 @@ def choose_sets(body: FrameBody, steps: Steps) -> list[LivenessSet]:
 class LimitedLiveness(Liveness):
     @cached_property
     def renewals(self) -> Renewals:
-        spare_count = max(0, COLD_START_HOP_COUNT - len(self._grid.repeaters))
-        delay_steps = self._context.is_repeater * spare_count // HOPS_PER_STEP
-        return Renewals(self._grid.lap_us, self._context.rng, delay_steps)
+        hop_count = len(self._grid.repeaters) if self._context.is_repeater else SWEEP_HOP_COUNT
+        return Renewals(self._grid.lap_us, self._context.rng, hop_count)
 
     def build_sets(self, body: FrameBody, now_us: int) -> list[LivenessSet]:
         return choose_sets(body, self._compute_steps(now_us))
@@ -58,6 +53,13 @@ class LimitedLiveness(Liveness):
     def is_renewal_due(self, now_us: int) -> bool:
         return self.renewals.is_due(self._compute_steps(now_us), self._get_step(now_us), now_us)
 
+    def has_news(self, now_us: int) -> bool:
+        return self.renewals.has_news(self._compute_steps(now_us), self._get_step(now_us))
+
+    def is_retry_needed(self, relays: list[int], now_us: int) -> bool:
+        steps, step = self._compute_steps(now_us), self._get_step(now_us)
+        return any(self.renewals.is_retry_needed(each, steps, step) for each in relays)
+
     def is_window_due(self, now_us: int) -> bool:
         return self.renewals.is_window_due(self._state.presence.heard_us, now_us)
 
@@ -65,8 +67,8 @@ class LimitedLiveness(Liveness):
         """Take the merged sets of a frame. A radio vouches with those of one other owner."""
         if any(not each.span.start and origin.sender in each.span for each in sets):
             known_steps = list_steps(sets)
-            if origin.sender in self._grid.initial_colours:
-                self.renewals.note_repeater_steps(origin, known_steps)
+            if origin.is_turn:
+                self.renewals.note_relay_steps(origin, known_steps)
             self.renewals.note_heard_steps(origin, known_steps, self._compute_steps(now_us), now_us)
 
     def _get_step(self, now_us: int) -> int:

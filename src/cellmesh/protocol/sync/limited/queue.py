@@ -6,7 +6,9 @@ airtime. A sent item stays until its peers have reported the turn. Each send set
 
 from collections import Counter
 from enum import IntEnum
+from functools import cached_property
 
+from cellmesh.protocol.context import DISTANT_PAST_US
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import (
     EMERGENCY,
@@ -18,16 +20,16 @@ from cellmesh.protocol.core.records import (
     ROSTER,
     Cell,
     Key,
-    Message,
     Receipt,
     Record,
     is_end,
 )
-from cellmesh.protocol.sync.limited.directions import Directions
+from cellmesh.protocol.sync.limited.directions import UNKNOWN_HOP, Directions
 from cellmesh.protocol.sync.queue import GossipQueue, QueuedItem, sort_messages
 
 MAIL_KINDS = (EMERGENCY, MEMBER, ROSTER, REVOCATION, FORK, LOSS)
 MAX_RANKED_WAIT_US = GONE_TIMEOUT_US  # Then a receipt or a cell shares the turns with messages.
+OVERDUE_OWNER = -1  # All those count as one owner.
 ITEM_TIMEOUT_US = 2 * GONE_TIMEOUT_US  # Of one that is not needed, or whose peer is silent.
 MAX_SEND_COUNT = 4  # Without a request.
 CALL_SEND_COUNT = 2  # A radio that misses a turn learns of that only from the next.
@@ -42,14 +44,24 @@ class Rank(IntEnum):
 
 
 def get_rank(record: Record) -> Rank:
-    if isinstance(record, Message) or (isinstance(record, Cell) and record.kind in MAIL_KINDS):
-        return Rank.MESSAGE
-    return Rank.RECEIPT if isinstance(record, Receipt) or is_end(record) else Rank.CELL
+    if isinstance(record, Cell):
+        return Rank.MESSAGE if record.kind in MAIL_KINDS or is_end(record) else Rank.CELL
+    return Rank.RECEIPT if isinstance(record, Receipt) else Rank.MESSAGE
 
 
 def get_item_rank(item: QueuedItem, now_us: int) -> Rank:
     is_overdue = now_us > item.queued_us + MAX_RANKED_WAIT_US
     return Rank.MESSAGE if is_overdue or item.offset else get_rank(item.record)
+
+
+def _get_stream(item: QueuedItem, now_us: int) -> tuple[Rank, int]:
+    rank = get_item_rank(item, now_us)
+    return rank, item.record.owner if rank is get_rank(item.record) else OVERDUE_OWNER
+
+
+def is_new_call(item: QueuedItem) -> bool:
+    """Return whether `item` may use the whole balance. An answer or a third send may not."""
+    return item.is_urgent and item.is_pushed and item.send_count < CALL_SEND_COUNT
 
 
 def is_relay_cell(record: Record) -> bool:
@@ -60,6 +72,15 @@ def is_relay_cell(record: Record) -> bool:
 class LimitedQueue(GossipQueue):
     directions: Directions
     is_forwarding = True  # Otherwise this radio has no child, and other relays reach its readers.
+
+    @cached_property
+    def _served_us(self) -> dict[tuple[Rank, int], int]:
+        return {}
+
+    def note_sent_item(self, item: QueuedItem, now_us: int) -> None:
+        """Call this after `note_send`."""
+        self._served_us[_get_stream(item, now_us)] = now_us
+        item.queued_us, item.send_count = now_us, item.send_count + (not item.offset)
 
     def list_waiting_items(self, now_us: int, is_needed: bool = True) -> list[QueuedItem]:
         """Return the items that are unsent, requested or lost, in the order of their sends."""
@@ -78,10 +99,11 @@ class LimitedQueue(GossipQueue):
 
         def compute_order(item: QueuedItem) -> tuple[int, ...]:
             """Round robin among the owners, so that no backlog delays the others."""
-            rank = get_item_rank(item, now_us)
-            stream = (rank, item.record.owner if rank is get_rank(item.record) else -1)
-            counts[stream] += 1
-            return not item.is_urgent, not item.offset, rank, (counts[stream] - 1) // BATCH_SIZE
+            counts[stream := _get_stream(item, now_us)] += 1
+            index = (counts[stream] - 1) // (1 if stream[1] == OVERDUE_OWNER else BATCH_SIZE)
+            is_first = item.is_urgent or is_end(item.record)
+            served_us = self._served_us.get(stream, DISTANT_PAST_US)
+            return not is_first, not item.offset, stream[0], index, served_us
 
         return sort_messages(sorted(items, key=compute_order))
 
@@ -106,7 +128,10 @@ class LimitedQueue(GossipQueue):
 
     def note_peer_loss(self, key: Key, peer: int) -> None:
         if (item := self._items.get(key)) is not None and peer in self.peers - item.holders:
-            item.is_lost = not self.has_parallel_paths()
+            is_on_path = not self.directions.list_next_hops(item.record).isdisjoint(
+                (peer, UNKNOWN_HOP)
+            )
+            item.is_lost |= is_on_path and not self.has_parallel_paths()
 
     def _is_needed(self, item: QueuedItem) -> bool:
         if item.demand > 0 or item.offset or item.is_urgent or not item.holders:

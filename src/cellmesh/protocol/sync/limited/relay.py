@@ -1,19 +1,22 @@
 """How a limited relay adds records, acknowledgements, repair and rows to a turn."""
 
 from functools import cached_property
+from itertools import takewhile
 
+from cellmesh.protocol.core.recipients import is_direct
 from cellmesh.protocol.core.records import Key, Message, Record
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.acknowledgements import list_acknowledged_records
 from cellmesh.protocol.sync.limited.queue import LimitedQueue
 from cellmesh.protocol.sync.queue import QueuedItem
-from cellmesh.protocol.sync.relay import MAX_HEADER_COUNT, Relay, create_update
+from cellmesh.protocol.sync.relay import Relay, create_update, list_linked_headers
 from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import ROW_TOPICS, Acknowledgement, Update
 
 HEADROOM_BITS = 280  # For the envelope, and the items before a record. A longer one is fragmented.
 SHARED_TOPIC_SHARE = 0.25  # Of the summaries without spare airtime. Those topics always differ.
+SWEEP_FILTER_SHARE = 0.25  # Of the turns with repair, among the relays in range.
 
 
 class LimitedRelay(Relay):
@@ -38,7 +41,7 @@ class LimitedRelay(Relay):
             if is_message and item.record.owner in blocked_owners:
                 continue
             if self._add_record(body, item):
-                item.queued_us, item.send_count = now_us, item.send_count + (not item.offset)
+                self.queue.note_sent_item(item, now_us)
                 keys.append(item.record.key)
             elif not keys:  # Shorter records would take the airtime for which it waits.
                 break
@@ -65,6 +68,8 @@ class LimitedRelay(Relay):
         if not has_spare_airtime:
             has_shared = self._context.rng.random() < SHARED_TOPIC_SHARE
             topics = [x for x in topics if x >= 0 or (has_shared and x not in ROW_TOPICS)]
+        if self._context.rng.random() * (1 + self._relay_count) < SWEEP_FILTER_SHARE:
+            repair.add_sweep(body, body.free_bits // 2)
         if not self.is_leaf:
             repair.summarizer.add_summaries(body, topics, 1 + has_spare_airtime, 1, now_us)
 
@@ -102,15 +107,15 @@ class LimitedRelay(Relay):
         return update
 
     def _list_headers(self, record: Record) -> list[Message]:
-        """Return those of the messages for others that precede `record` and were not needed."""
-        store, headers = self._state.store, list[Message]()
-        message = record
-        while isinstance(message, Message) and message.links and len(headers) < MAX_HEADER_COUNT:
-            previous = store.rings.get(message.owner, {}).get(message.links[0])
-            if previous is None or previous.key in self._sent_keys.get(previous.owner, ()):
-                break
-            is_old = store.get_created_us(previous) < self._start_us
-            if previous.body is not None and (is_old or previous.recipient == message.recipient):
-                break
-            headers.insert(0, message := previous._replace(body=None))
-        return headers
+        """Return those of the messages for others that the readers of `record` wait for."""
+        if not isinstance(record, Message):
+            return []
+        store, sent_keys = self._state.store, self._sent_keys.get(record.owner, ())
+
+        def is_unsent(header: Message) -> bool:
+            """A direct message is repeated only towards its recipient, so a peer may lack it."""
+            held = store.rings[header.owner][header.link]
+            is_sent = header.key in sent_keys and not is_direct(header.recipient)
+            return held.body is None or not (is_sent or store.get_created_us(held) < self._start_us)
+
+        return list(takewhile(is_unsent, list_linked_headers(store, record)))[::-1]

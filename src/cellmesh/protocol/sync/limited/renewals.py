@@ -18,8 +18,12 @@ from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, FrameOrigin, LivenessSet
 
-RENEWAL_AGE_STEPS = 11  # A whole sweep of 15 hops replaces evidence by an age of 10.
+SWEEP_HOP_COUNT = 16  # A sweep of so many hops replaces evidence before it has the next age.
+RENEWAL_AGE_STEPS = 11
+HOPS_PER_STEP = 3  # Of a renewal over weak links.
 RENEWAL_GAIN_STEPS = 4
+SWEEP_GAIN_STEPS = 3  # Less than a period.
+SWEEP_RETRY_AGE_STEPS = 6  # Such evidence would call for a renewal before the next sweep.
 MAX_RETRY_COUNT = 2
 REQUEST_DELAY_US = 2 * LIVENESS_STEP_US  # After sets in a turn, which had all that its relay holds.
 MAX_DELAY_LAPS = 2  # Of an answer, or of a retry after the lap in which a peer sends its sets.
@@ -37,26 +41,33 @@ def list_steps(sets: list[LivenessSet]) -> Steps:
     return newest_steps
 
 
-def _has_gain(steps: Steps, known_steps: Steps, frame_step: int) -> bool:
+def _has_gain(
+    steps: Steps,
+    known_steps: Steps,
+    frame_step: int,
+    age_steps: int = RENEWAL_AGE_STEPS,
+    gain_steps: int = RENEWAL_GAIN_STEPS,
+) -> bool:
     known_steps = known_steps[: len(steps)]
-    has_gain = steps >= known_steps + RENEWAL_GAIN_STEPS
-    return bool((has_gain & (known_steps <= frame_step - RENEWAL_AGE_STEPS)).any())
+    has_gain = (steps >= known_steps + gain_steps) & (steps >= 0)
+    return bool((has_gain & (known_steps <= frame_step - age_steps)).any())
 
 
 class Renewals:
-    """A newly heard owner starts a renewal from `delay_steps` after this node's first sets."""
-
-    def __init__(self, lap_us: int, rng: random.Random, delay_steps: int = 0) -> None:
-        self._first_age_steps = RENEWAL_AGE_STEPS - delay_steps
+    def __init__(self, lap_us: int, rng: random.Random, hop_count: int = SWEEP_HOP_COUNT) -> None:
+        """`hop_count` is an upper bound of the mesh's depth."""
+        # A shallow mesh leaves new owners to the first sweeps, and has airtime for an early call.
+        spare_steps = max(0, SWEEP_HOP_COUNT - hop_count) // HOPS_PER_STEP
+        self._first_age_steps = RENEWAL_AGE_STEPS - spare_steps
         self._rng = rng
         self._lap_us = lap_us
         self._sent_steps: Steps | None = None
-        self._heard_steps: dict[int, Steps] = {}  # By repeater: what its sets have had.
+        self._heard_steps: dict[int, Steps] = {}  # By relay: what its sets have had.
         self._retry_us = NEVER_US
         self._retry_count = 0
         self._answers_us: dict[int, int] = {}  # By sender of stale sets: when to answer it.
         self._request_us = RENEWAL_AGE_STEPS * LIVENESS_STEP_US  # None is sent before this.
-        self.peers: set[int] = set()
+        self.peers: set[int] = set()  # Repeaters. A radio seldom has the airtime to acknowledge.
 
     def is_due(self, steps: Steps, frame_step: int, now_us: int) -> bool:
         if (
@@ -68,6 +79,16 @@ class Renewals:
         return now_us >= self._retry_us and any(
             _has_gain(steps, self._heard_steps[peer], frame_step)
             for peer in self.peers & self._heard_steps.keys()
+        )
+
+    def has_news(self, steps: Steps, frame_step: int) -> bool:
+        sent_steps = self._sent_steps
+        return sent_steps is None or _has_gain(steps, sent_steps, frame_step, 0, SWEEP_GAIN_STEPS)
+
+    def is_retry_needed(self, relay: int, steps: Steps, frame_step: int) -> bool:
+        """Return whether `relay` cannot wait for the next sweep, by the sets that it has sent."""
+        return (known_steps := self._heard_steps.get(relay)) is None or _has_gain(
+            steps, known_steps, frame_step, SWEEP_RETRY_AGE_STEPS, SWEEP_GAIN_STEPS
         )
 
     def is_window_due(self, heard_us: list[int], now_us: int) -> bool:
@@ -106,9 +127,8 @@ class Renewals:
         self._retry_us = now_us + interval_us if has_retry else NEVER_US
         np.maximum(self._sent_steps, steps, out=self._sent_steps)
 
-    def note_repeater_steps(self, origin: FrameOrigin, steps: Steps) -> None:
-        """A radio seldom has the airtime to acknowledge a renewal."""
-        # A repeater counts an omitted owner from about its first sets.
+    def note_relay_steps(self, origin: FrameOrigin, steps: Steps) -> None:
+        # A relay counts an omitted owner from about its first sets.
         first_step = origin.time_us // LIVENESS_STEP_US - self._first_age_steps
         old_steps = self._heard_steps.get(origin.sender, first_step)
         self._heard_steps[origin.sender] = np.where(steps < 0, old_steps, steps)

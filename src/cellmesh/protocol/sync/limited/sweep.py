@@ -42,7 +42,12 @@ class Sweep:
         self._down = self.sent = Stage(-1, Phase.NONE)
         self._retry_us, self._retry_count = NEVER_US, 0
         self.parent: int | None = None  # None at a root.
+        self.has_siblings = False
         self.height = self._min_height
+
+    @property
+    def is_leaf(self) -> bool:
+        return not self._children and self.parent is not None
 
     @property
     def has_branches(self) -> bool:
@@ -70,12 +75,32 @@ class Sweep:
         if self.sent.number < number and self._is_gathered(number, elapsed_us, now_us):
             return Stage(number, Phase.DOWN if self.parent is None else Phase.UP)
         is_current = self.sent.number >= number - (self.sent.phase is Phase.DOWN)
-        return self.sent if now_us >= self._retry_us and is_current and self._is_lost() else None
+        return (
+            self.sent
+            if now_us >= self._retry_us and is_current and self.list_silent_relays()
+            else None
+        )
+
+    def list_silent_relays(self) -> list[int]:
+        """Return those that wait for this relay's last stage, and have not followed it."""
+        stages, parent = self._stages, self.parent
+        if self.sent.phase is Phase.DOWN:
+            last = Stage(self.sent.number - 1, Phase.NONE)
+            return [each for each in self._children if last < stages[each][0] < self.sent]
+        if parent is None or self._heights.get(parent, MAX_HEIGHT) > self.height + 1:
+            return []
+        is_followed = any(
+            stage >= self.sent and (key == parent or self._heights[key] > self.height)
+            for key, (stage, _) in stages.items()
+        )
+        return [] if is_followed else [parent]
 
     def note_sent_turn(self, stage: Stage, now_us: int) -> None:
         self._retry_count = self._retry_count + 1 if stage == self.sent else 0
-        has_retry = self._retry_count < MAX_RETRY_COUNT
-        delay_us = round(self._rng.uniform(*RETRY_ROUNDS) * self._round_us)
+        is_branch = self.has_branches if stage.phase is Phase.DOWN else self.has_siblings
+        has_retry = self._retry_count < MAX_RETRY_COUNT - is_branch  # Siblings repeat each other.
+        round_count = self._rng.uniform(*RETRY_ROUNDS) + is_branch * 2 * SIBLING_WAIT_ROUNDS
+        delay_us = round(round_count * self._round_us)
         self._retry_us = now_us + delay_us if has_retry else NEVER_US
         self.sent = stage
 
@@ -98,16 +123,4 @@ class Sweep:
             len(times_us) == len(highest)
             or any(now_us > each + SIBLING_WAIT_ROUNDS * self._round_us for each in times_us)
             or elapsed_us > min(timeout_us, MAX_TIMEOUT_US)
-        )
-
-    def _is_lost(self) -> bool:
-        """Return whether a relay that waits for this one's last turn has not followed it."""
-        if self.sent.phase is Phase.DOWN:
-            stages = (self._stages[each][0] for each in self._children)
-            return any(Stage(self.sent.number - 1, Phase.NONE) < x < self.sent for x in stages)
-        if self.parent is None or self._heights.get(self.parent, MAX_HEIGHT) > self.height + 1:
-            return False
-        return not any(
-            stage >= self.sent and (key == self.parent or self._heights[key] > self.height)
-            for key, (stage, _) in self._stages.items()
         )

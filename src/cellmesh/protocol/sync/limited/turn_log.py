@@ -15,16 +15,19 @@ class TurnLog:
         self._heard_turns: deque[int] = deque(maxlen=MAX_HEARD_COUNT)  # Those with records.
         # With the keys of its records, and the peers that have reported on it.
         self._sent_turns: deque[tuple[int, list[Key], set[int]]] = deque(maxlen=MAX_SENT_COUNT)
-        self._last_turns: dict[int, int] = {}  # By sender: the last that this node has received.
+        self._last_turns: dict[int, int] = {}  # By sender: its last with records.
 
     def note_heard_turn(
         self, sender: int, turn: int, report: TurnReport, has_records: bool
     ) -> bool:
-        """Return whether this node has missed the previous turn of `sender`."""
+        """Return whether this node has missed the previous turn of `sender` with records."""
+        is_missed = (
+            report.previous_age and self._last_turns.get(sender) != turn - report.previous_age
+        )
+        self._last_turns[sender] = turn if has_records else turn - report.previous_age
         if has_records:
             self._heard_turns.append(turn)
-        last_turn, self._last_turns[sender] = self._last_turns.get(sender), turn
-        return report.previous_age > 0 and last_turn != turn - report.previous_age
+        return bool(is_missed)
 
     def note_sent_turn(self, turn: int, keys: list[Key]) -> None:
         self._sent_turns.append((turn, keys, set()))
@@ -38,7 +41,8 @@ class TurnLog:
         first_turn = sent[-2] if len(sent) > 1 else -1
         heard = sorted({each for each in self._heard_turns if first_turn < each < turn})
         ages = tuple(turn - each for each in reversed(heard))
-        return TurnReport(turn - sent[-1] if sent else 0, ages)
+        last_turn = max((each[0] for each in self._sent_turns if each[1]), default=turn)
+        return TurnReport(turn - last_turn, ages)
 
     def apply_report(self, queue: LimitedQueue, peer: int, turn: int, report: TurnReport) -> None:
         ages = report.heard_ages

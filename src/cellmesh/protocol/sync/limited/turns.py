@@ -13,12 +13,13 @@ from cellmesh.protocol.access.neighbours import Neighbours
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.access.turns import TurnScheduler
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
-from cellmesh.protocol.core.records import Key
+from cellmesh.protocol.core.records import Key, is_end
 from cellmesh.protocol.sync.confirmations import ConfirmationExchange
 from cellmesh.protocol.sync.framing import Framer, OutgoingFrame
 from cellmesh.protocol.sync.limited.airtime import FrameAllowance
+from cellmesh.protocol.sync.limited.filters import FilterTimer
 from cellmesh.protocol.sync.limited.liveness import LimitedLiveness
-from cellmesh.protocol.sync.limited.queue import Rank, get_item_rank
+from cellmesh.protocol.sync.limited.queue import Rank, get_item_rank, is_new_call
 from cellmesh.protocol.sync.limited.relay import LimitedRelay
 from cellmesh.protocol.sync.limited.sweep import SWEEP_PERIOD_US, Stage, Sweep
 from cellmesh.protocol.sync.limited.turn_log import TurnLog
@@ -52,7 +53,7 @@ class TurnBuilder:
     _confirmations: ConfirmationExchange
     sweep: Sweep
     log: TurnLog = field(default_factory=TurnLog)
-    needs_filter: bool = False  # This node has missed a turn that no relay will repeat.
+    filters: FilterTimer = field(default_factory=FilterTimer)
     _turn_us: int = DISTANT_PAST_US
     _clock_us: int = DISTANT_PAST_US
     _route_us: int = DISTANT_PAST_US
@@ -69,33 +70,35 @@ class TurnBuilder:
         header = self._list_header_items(body, slot, stage, is_routine, now_us)
         header_bits = sum(map(body.count_bits, header))
         items = queue.list_waiting_items(now_us)
-        call = items[0] if items and items[0].is_urgent else None
+        # A second send that no loss calls for takes no airtime from waiting records.
+        calls = list(filter(is_new_call, items or self._list_call_retries(relay, now_us)))
         sets = self._liveness.build_sets(body, now_us)
         sets_bits = sum(map(body.count_bits, sets))
         needs_sets = is_routine or stage is not None or self._liveness.is_renewal_due(now_us)
-        is_due = needs_sets and allowance.can_afford(header_bits + sets_bits, Priority.CALL)
-        if call is not None:  # Evidence takes the airtime for which it waits only if that is old.
+        is_due = needs_sets and allowance.can_afford(header_bits + sets_bits, Priority.EVIDENCE)
+        if calls:  # Evidence takes the airtime for which it waits only if that is old.
             is_due &= now_us > self._turn_us + SWEEP_PERIOD_US
-            call_bits = body.count_bits(header[0]) + relay.count_item_bits(body, call)
+            call_bits = body.count_bits(header[0]) + relay.count_item_bits(body, calls[0])
             is_due |= allowance.can_afford(call_bits, Priority.CALL)
-        if not (
-            is_due or (call is None and self._is_mail_due(relay, allowance, items, header_bits))
-        ):
+        if not (is_due or (not calls and self._is_mail_due(relay, allowance, items, header_bits))):
             return None
         if stage is not None:
             for key in self.log.list_last_keys() if stage == self.sweep.sent else ():
                 queue.note_loss(key)
             self.sweep.note_sent_turn(stage, now_us)
-        allowance.limit_size(Priority.CALL)
+        allowance.limit_size(Priority.CALL if calls else Priority.EVIDENCE)
         body.add_item(header[0])
+        keys = relay.add_records(body, calls, now_us)
+        allowance.limit_size(Priority.EVIDENCE)
         items = queue.list_waiting_items(now_us)
-        keys = relay.add_records(body, [each for each in items if each.is_urgent], now_us)
         if needs_sets or sets_bits < SHORT_SET_BITS:
             self._liveness.add_sets(body, sets, now_us)
         for item in header[1:]:
             if body.add_item(item) and isinstance(item, Route):
                 self._note_sent_route(item, now_us)
-        keys += self._fill_turn(relay, allowance, [x for x in items if not x.is_urgent], slot)
+        keys += self._fill_turn(
+            relay, allowance, [x for x in items if x.record.key not in keys], slot
+        )
         self.log.note_sent_turn(grid.count_slots(SlotKind.TURN, slot), keys)
         budget.draw_turn_jitter()
         self._turn_us, self._is_resigning = now_us, self._backbone.needs_children(now_us)
@@ -109,14 +112,16 @@ class TurnBuilder:
         body, now_us, queue = allowance.frame.body, allowance.now_us, relay.queue
         is_routine = allowance.can_afford(body.free_bits, Priority.ROUTINE)
         allowance.limit_size(priority := self._get_mail_priority())
-        if self.needs_filter and body.free_bits > FILTER_BITS:
+        if now_us >= self.filters.due_us and body.free_bits > FILTER_BITS:
             self._repair.add_sweep(body, body.free_bits - FILTER_BITS, FILTER_RECORD_COUNT)
-            self.needs_filter = False
+            self.filters.note_send(now_us)
         if is_repair_first := self._context.rng.random() < REPAIR_FIRST_SHARE:
             relay.add_repair(body, False, now_us)
         cells = [each for each in items if get_item_rank(each, now_us) is Rank.CELL]
-        mail = self._list_call_retries(relay, now_us)
-        mail += [each for each in items if get_item_rank(each, now_us) is not Rank.CELL]
+        mail = [each for each in items if get_item_rank(each, now_us) is not Rank.CELL]
+        for item in self._list_call_retries(relay, now_us):
+            is_first = item.send_count == 1 and queue.peers - item.holders
+            mail.insert(0 if is_first else len(mail), item)
         reserved_bits = relay.acknowledgements.count_bits(body)
         if not mail or relay.count_item_bits(body, mail[0]) + reserved_bits > body.free_bits:
             reserved_bits = 0
@@ -153,10 +158,12 @@ class TurnBuilder:
         if idle_laps >= 1 and now_us >= self._repair.get_due_us(is_mail_only=True):
             size_bits += REQUEST_BITS
         retries = self._list_call_retries(relay, now_us)
-        for item in (*retries, *items):
+        pressing = [x for x in retries if relay.queue.peers - x.holders and x.send_count == 1]
+        pressing += [x for x in items if is_end(x.record) and not x.is_sent and x.is_pushed]
+        for item in pressing or (*retries, *items):
             size_bits += relay.count_item_bits(body, item) if size_bits < body.free_bits else 0
-        is_pressing = retries or idle_laps >= OVERDUE_LAPS
-        priority = self._get_mail_priority() if is_pressing else Priority.MAIL
+        is_early = not (pressing or idle_laps >= OVERDUE_LAPS)
+        priority = Priority.MAIL if is_early else self._get_mail_priority()
         return size_bits > 0 and allowance.can_afford(
             header_bits + SHORT_SET_BITS + size_bits, priority
         )
@@ -172,7 +179,14 @@ class TurnBuilder:
     def _find_stage(self, body: FrameBody, now_us: int) -> Stage | None:
         route = self._backbone.route
         self.sweep.parent = None if route is None or self._backbone.is_root else route.parent
-        return self.sweep.find_due_stage(body.origin.time_us, now_us)
+        sweep, liveness = self.sweep, self._liveness
+        stage = sweep.find_due_stage(body.origin.time_us, now_us)
+        if stage == sweep.sent:  # In a shallow mesh, the next sweep mostly comes in time.
+            is_needed = liveness.is_retry_needed(sweep.list_silent_relays(), now_us)
+        else:
+            is_last = stage and stage.phase is Phase.DOWN and sweep.is_leaf
+            is_needed = not is_last or liveness.has_news(now_us)
+        return stage if is_needed else None
 
     def _needs_clock(self, is_routine: bool, now_us: int) -> bool:
         lap_count = 1 if is_routine else CLOCK_LAPS

@@ -84,21 +84,24 @@ class LimitedWindow(Window):
             pending or now_us >= self._offers.due_us
         ):
             return []
+        offers = {record.key: record for record, _ in self._offers.list_due_records(now_us)}
         records = [
             each
             for key, each in pending.items()
-            if not self.count_attempts(each) or now_us >= self._attempts[key].retry_us
+            if key in offers
+            or not self.count_attempts(each)
+            or now_us >= self._attempts[key].retry_us
         ]
-        records += [x for x, _ in self._offers.list_due_records(now_us) if x.key not in pending]
+        records += [each for key, each in offers.items() if key not in pending]
         owners = {each.owner for each in records if isinstance(each, Message) and each.is_urgent}
-        return sorted(
-            (each for each in records if not is_relay_cell(each)),
-            key=lambda each: (
-                not (is_pressing(each) or (isinstance(each, Message) and each.owner in owners)),
-                not self._offsets.get(each.key),
-                get_rank(each),
-            ),
-        )
+
+        def compute_order(record: Record) -> tuple[int, ...]:
+            """A call follows its sender's unsent messages. Retries would starve it."""
+            if is_pressing(record) or (isinstance(record, Message) and record.owner in owners):
+                return 0, record.key not in pending, self.count_attempts(record)
+            return 1, not self._offsets.get(record.key), get_rank(record)
+
+        return sorted((each for each in records if not is_relay_cell(each)), key=compute_order)
 
     def add_due_records(
         self, body: FrameBody, records: list[Record], slot_bits: int, now_us: int
@@ -135,8 +138,8 @@ class LimitedWindow(Window):
 
     def _note_send(self, record: Record, jitter: float, now_us: int) -> None:
         grid, count = self._grid, self.count_attempts(record)
+        self._offers.remove_record(record.key)
         if record.key not in self._state.unacknowledged:
-            self._offers.remove_record(record.key)
             return
         if self._state.is_ended:
             interval_us = grid.round_us
