@@ -1,9 +1,11 @@
 """What a node sends when its airtime is scarce."""
 
+import random
 import re
 from dataclasses import replace
 from itertools import permutations
 
+import numpy as np
 import pytest
 
 from cellmesh.errors import InputError
@@ -184,3 +186,25 @@ def test_unnoticed_wipe_does_not_refill_the_budget_of_a_legal_limit(provisioning
     network = replace(network, radio=replace(network.radio, max_duty_cycle=0.1))
     ana = ProtocolStack(replace(provisionings["ana"], network=network))
     assert 0.05 < measure_duty_cycle(ana, True) <= 0.1
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_busy_node_uses_most_of_a_binding_limit_and_exceeds_it_in_no_hour(provisionings, seed):
+    """Boots of random lengths spend their balance at once, apart from random pauses."""
+    network, rng = provisionings["ana"].network, random.Random(seed)
+    network = replace(network, radio=replace(network.radio, max_duty_cycle=0.01))
+    context = ProtocolStack(replace(provisionings["ana"], network=network)).context
+    airtimes_us = []  # By second.
+    for duration_s in (*(rng.randrange(9000) for _ in range(6)), 6 * 3600):
+        budget, pause_s = AirtimeBudget(context), rng.randrange(duration_s)
+        for time_s in range(duration_s):
+            airtime_us = rng.choice((0.3, 0.5, 1)) * SECOND_US
+            is_sent = budget.get_balance_us(time_s * SECOND_US) >= airtime_us
+            is_sent &= duration_s > 9000 or not pause_s <= time_s < pause_s + 700
+            airtimes_us.append(airtime_us * is_sent)
+            if is_sent:
+                budget.spend_airtime(time_s * SECOND_US, round(airtime_us))
+    totals_us = np.cumsum(airtimes_us)
+    sums_us = totals_us[3600:] - totals_us[:-3600]
+    assert sums_us.max() <= 0.01 * HOUR_US
+    assert sums_us[-1] > 0.0095 * HOUR_US

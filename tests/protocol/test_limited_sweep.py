@@ -2,13 +2,13 @@
 
 import math
 import random
-from collections import Counter
+from collections import Counter, defaultdict
 from itertools import combinations
 
 import numpy as np
 import pytest
 
-from cellmesh.node.writes import EmergencyWrite
+from cellmesh.node.writes import EmergencyWrite, StatusWrite
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.core.records import Message
 from cellmesh.protocol.sync.limited.liveness import choose_sets
@@ -76,18 +76,23 @@ def list_bodies(frame):
     return [each for each in contents if isinstance(each, Message) and each.body is not None]
 
 
-def test_each_repeater_of_a_tree_sends_once_up_and_once_down_in_order(monkeypatch):
+def test_sweep_follows_the_tree_up_and_down(monkeypatch):
+    """The two branches may collide at their parent, which then goes on without one."""
     mesh, frames = start_tree(), record_frames(monkeypatch)
-    mesh.advance(2 * PERIOD_S)
-    number = min(each.origin.time_us for each in frames.values()) // SWEEP_PERIOD_US + 1
-    slots = {}
+    mesh.advance(6 * PERIOD_S)
+    slots = defaultdict(dict)  # By sweep, then by sender and phase: the first.
     for (sender, slot), frame in sorted(frames.items(), reverse=True):
-        report = next((each for each in frame.items if isinstance(each, TurnReport)), None)
-        if report and frame.origin.time_us // SWEEP_PERIOD_US == number:
-            slots[sender, report.phase] = slot
-    for child, parent in PARENTS.items():
-        assert slots[child, Phase.UP] < slots[parent, Phase.UP if parent else Phase.DOWN]
-        assert slots[parent, Phase.DOWN] < slots[child, Phase.DOWN]
+        for report in (each for each in frame.items if isinstance(each, TurnReport)):
+            slots[frame.origin.time_us // SWEEP_PERIOD_US][sender, report.phase] = slot
+
+    def is_in_order(own):
+        return all(
+            own.get((child, Phase.UP), math.inf) < own[parent, Phase.UP if parent else Phase.DOWN]
+            and own[parent, Phase.DOWN] < own.get((child, Phase.DOWN), math.inf)
+            for child, parent in PARENTS.items()
+        )
+
+    assert sum(is_in_order(slots[number]) for number in sorted(slots)[1:6]) >= 3
 
 
 def test_relay_follows_its_highest_child_and_times_out_without_it():
@@ -181,3 +186,28 @@ def test_call_overtakes_a_backlog_of_messages():
     mesh.write_cell("ana", EmergencyWrite("trapped"))
     mesh.wait_until(lambda: mesh.get_owner("dee", "ana").calls, 120)
     assert len(read_texts(mesh, "dee")) < 20
+
+
+def test_backlog_of_one_sender_does_not_delay_another_senders_messages():
+    mesh = start_tree()
+    for index in range(30):
+        mesh.send_message("ana", "cho", create_raw_text(40, index))
+    mesh.advance(2 * PERIOD_S)
+    mesh.send_message("ben", "cho", "late")
+    mesh.wait_until(lambda: "late" in read_texts(mesh, "cho"), 5 * PERIOD_S)
+    assert len(read_texts(mesh, "cho")) < 30
+
+
+def test_radio_that_was_off_asks_for_its_old_messages(monkeypatch):
+    """A relay without spare airtime sends few summaries, and here none."""
+    monkeypatch.setattr(
+        "cellmesh.protocol.sync.summaries.Summarizer._add_summary", lambda *_: False
+    )
+    mesh = start_tree()
+    mesh.apply_action("crash", ["ben"])
+    mesh.send_message("ana", "#all", "while off")
+    for index in range(20):
+        mesh.advance(40)
+        mesh.write_cell(index % len(PARENTS), StatusWrite(str(index)))
+    mesh.apply_action("start", ["ben"])
+    mesh.wait_until(lambda: read_texts(mesh, "ben") == ["while off"], 4 * PERIOD_S)

@@ -1,6 +1,7 @@
 """A token bucket of airtime, which keeps a node within its duty cycle in every hour."""
 
 import math
+from collections import deque
 from enum import Enum
 
 from cellmesh.protocol.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
@@ -72,6 +73,9 @@ class AirtimeBudget:
         if context.radio.max_duty_cycle < 1:  # A legal limit also holds across a lost disk.
             self._balance_us = 0
         self._updated_us = 0
+        # Under a binding limit: the start and airtime of each frame of the last hour, and the boot.
+        self._frames = deque([(0, 0)] * grid.are_turns_limited)
+        self._has_history = grid.are_turns_limited
         self._initial_us = self._balance_us
         self._frame_balance_us = grid.airtimes_us[SlotKind.TURN] + self.notice_reserve_us
         spare_us = max(0, self._capacity_us - self._frame_balance_us)
@@ -98,7 +102,9 @@ class AirtimeBudget:
             self.turn_jitter_us = round(self._context.rng.random() * self._max_jitter_us)
 
     def get_balance_us(self, now_us: int) -> float:
-        return min(self._capacity_us, self._balance_us + (now_us - self._updated_us) * self._rate)
+        if self._frames and sum(self._frames[0]) < now_us - HOUR_US:
+            self._forget_frames(now_us - HOUR_US)
+        return self._accrue_balance_us(now_us)
 
     def get_available_us(self, priority: Priority, now_us: int) -> int:
         reserve_us = self.saved_us * (self.is_saving_first or bool(priority.value))
@@ -130,4 +136,21 @@ class AirtimeBudget:
     def spend_airtime(self, now_us: int, airtime_us: int) -> None:
         self.is_record_exact = False
         self._balance_us, self._updated_us = self.get_balance_us(now_us) - airtime_us, now_us
+        if self._has_history:
+            self._frames.append((now_us, airtime_us))
         self._context.defer_record(BALANCE_KEY, max(0, int(self._balance_us) - self._unsynced_us))
+
+    def _accrue_balance_us(self, now_us: int) -> float:
+        return min(self._capacity_us, self._balance_us + (now_us - self._updated_us) * self._rate)
+
+    def _forget_frames(self, before_us: int) -> None:
+        """Replay the later frames from a full bucket, since no hour includes both them and those.
+
+        A node that stays busy then sends nearly its whole allowance, not only the accrued part.
+        """
+        while self._frames and sum(self._frames[0]) < before_us:
+            self._frames.popleft()
+        self._balance_us, self._updated_us = self._capacity_us, before_us - HOUR_US
+        for start_us, airtime_us in self._frames:
+            self._balance_us = self._accrue_balance_us(start_us) - airtime_us
+            self._updated_us = start_us
