@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from cellmesh.client.model import Call, LateCells
 from cellmesh.gateways.meshtastic.schema import ONLY_NODES_CONFIG_ID
+from cellmesh.gateways.presentation import map_late_calls
 from tests.support.gateways import run_gateway
 from tests.support.live_mesh import LiveMesh, wait_until
 from tests.support.meshtastic_client import Error, open_client
@@ -167,6 +168,46 @@ def test_call_that_its_successor_has_overtaken_is_marked_in_every_client(stub_no
         server.wait_for_event(type="b-a-o-tbl")
         uids = [each.get("uid") for each in server.events if each.get("type").startswith("b-a-o")]
         assert [each[-3:] for each in uids[:3]] == ["7-1", "7-2", "7-3"]
+
+
+def test_active_call_of_a_lost_disk_is_late_and_does_not_replace_the_present_one(stub_node, broker):
+    view = add_emergency(stub_node.views[1], 2, "second")
+    with connect_all_clients(stub_node, broker) as (server, mqtt_client, client):
+        stub_node.set_view(view)
+        assert "late" not in read_alert(client)
+        mqtt_client.wait_for_json("nodes/ana/calls/7-2", active=True)
+
+        view = replace(view, calls=(Call("6-1", "first", True), *view.calls))
+        stub_node.set_view(view)
+        assert '"first"' in (text := read_alert(client)) and "arrived late" in text
+        mqtt_client.wait_for_json("nodes/ana/calls/6-1", active=True, next_call_id="7-2")
+        wait_until(lambda: list_mqtt_texts(mqtt_client, "ana") == ["second", "first", "second"])
+        wait_until(lambda: list_tak_texts(server) == ["second", "first"])
+        remarks = [each.findtext("detail/remarks", "") for each in server.events]
+        assert all("arrived late" in each for each in remarks if each.startswith("first"))
+
+        last_known = LateCells(emergency=view.emergency)
+        stub_node.set_view(replace(remove_cells(view, "gone", 900), last_known=last_known))
+        cell = mqtt_client.wait_for_json("nodes/ana/emergency", is_last_known=True)
+        assert cell["value"]["text"] == "second"
+
+
+def test_emergency_topic_has_the_call_of_the_readable_cell(stub_node, broker):
+    original = stub_node.views[1]
+    first_view, second_view = (add_emergency(original, *each) for each in ((1, "a"), (2, "b")))
+    with MqttClient(broker, "m") as client, start_mqtt_gateway(stub_node, broker):
+        stub_node.set_view(second_view)
+        client.wait_for_json("nodes/ana/calls/7-2")
+        stub_node.set_view(first_view)  # The gateway's node has lost its disk.
+        client.wait_for_json("nodes/ana/calls/7-1")
+        stub_node.set_view(replace(second_view, calls=first_view.calls + second_view.calls))
+        wait_until(lambda: list_mqtt_texts(client, "ana") == ["b", "a", "b"])
+
+
+def test_last_active_call_is_never_marked_late(stub_node):
+    """The clear of a lost disk with a leading clock holds the cell, and so is listed last."""
+    view = replace(stub_node.views[1], calls=(Call("8-1", "new", True), Call("7-1", "old", False)))
+    assert map_late_calls(view, {"7-1"}) == {}
 
 
 def test_meshtastic_clear_that_waited_spares_a_later_call(tmp_path):

@@ -112,15 +112,17 @@ def list_omitted_call_ids(view: NodeView, known_ids: Iterable[str]) -> list[str]
 
 
 def map_late_calls(view: NodeView, known_ids: Container[str]) -> dict[str, str]:
-    """Return, for each new and ended call that precedes one of `known_ids`, the first such ID.
+    """Return, for each new call that precedes one of `known_ids`, the first such ID.
 
     A radio's present call never waits for the log of its earlier ones, so it can overtake them.
+    The last active call is never late: an earlier clear of a lost disk may follow it in the list.
     """
+    present_call = next((call for call in reversed(view.calls) if call.active), None)
     next_ids, next_id = {}, None
     for call in reversed(view.calls):
         if call.call_id in known_ids:
             next_id = call.call_id
-        elif next_id and not call.active:
+        elif next_id and call != present_call:
             next_ids[call.call_id] = next_id
     return next_ids
 

@@ -27,6 +27,7 @@ from cellmesh.gateways.mqtt.topics import (
     encode_emergency,
     encode_item,
 )
+from cellmesh.gateways.presentation import sort_calls
 
 DEFAULT_PORTS = {"mqtt": 1883, "mqtts": 8883}
 MAX_PREFIX_LENGTH = 256
@@ -127,9 +128,11 @@ class BrokerSession:
             new_alerts, lambda publication: feed.record_shown(new_alerts[publication])
         )
         self._payloads.update(new_alerts.keys())
+        # Of a radio's active calls, the topic has that of its readable cell, or else its newest.
+        all_alerts = sort_calls(feed.list_items(Alert) if alerts else ())
         shown_alerts = {
             each.name: each
-            for each in (feed.list_items(Alert) if alerts else ())
+            for each in sorted(all_alerts, key=lambda alert: not alert.is_last_known)
             if each.is_active and (feed.is_shown(each) or each.is_converted)
         }
         return dict(encode_emergency(each.name, shown_alerts.get(each.name)) for each in alerts)
