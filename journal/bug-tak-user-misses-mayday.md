@@ -16,6 +16,8 @@
 | More repeats after reports | Rejected: any fixed count fails the same way, and the cost grows with the users. |
 | Also repeat each change at ages that double from 15 s | Added. These repeats do not depend on reports and never end, so a link that works again after a time T has the change by 2T + 15 s, plus a ping interval. |
 
+These repeats first [overtook a reconnected user's replay](bug-tak-repeat-overtakes-replay.md).
+
 - **Cost:** With one user, a change is sent three times. With many, at most once more every 5 s until each has reported twice.
   The doubling adds 13 repeats in a change's first day, whatever the number of users.
 - **Test:** `test_user_who_was_briefly_disconnected_gets_what_it_missed`, `test_user_whose_link_loses_each_replay_gets_a_chat_later`,

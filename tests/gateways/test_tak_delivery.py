@@ -141,6 +141,36 @@ def test_user_whose_link_loses_each_replay_gets_a_chat_later(report_interval_s, 
     assert len(send_times_s) <= 15
 
 
+def test_user_gets_a_chat_at_its_third_report_and_after_a_stale_one():
+    log, item = ReplayLog(), Outage(0, 1)
+
+    def take_replay(now_s):
+        log.record_report("uid", 60, now_s)
+        return log.take_replay(now_s)
+
+    for now_s in (0, 10, 20):
+        take_replay(now_s)
+    log.record_item(item, None)
+    assert take_replay(30) == take_replay(40) == take_replay(50) == [item]
+    assert log.take_replay(190) == [item] and log.take_replay(195) == []
+    assert take_replay(200) == [item]  # Its last report is stale, and no repeat is due.
+
+
+def test_repeat_does_not_overtake_the_replay_of_a_reconnected_user():
+    log, first, second = ReplayLog(), Outage(0, 1), Outage(1, 2)
+    for uid in ("absent", "present"):
+        log.record_report(uid, 300, 0)
+    log.take_replay(0)
+    for now_s, item in ((1, first), (20, second)):
+        log.record_item(item, None)
+        log.take_replay(now_s)
+    log.record_report("present", 300, 33)
+    log.take_replay(33)
+    log.record_report("absent", 300, 34)
+    assert log.replay_time_s > 35  # The first repeat of `second` is due earlier.
+    assert log.take_replay(35, serves_reports=False) == [first, second]
+
+
 def test_chat_is_repeated_without_a_report(stub_node, server):
     with start_gateway(stub_node, server):
         server.accept_connection()

@@ -89,9 +89,12 @@ class ReplayLog:
 
     def take_replay(self, now_s: float, serves_reports: bool = True) -> list[Item]:
         """Return, oldest first, what any user may lack. Call it at least at each ping."""
-        start_index = self._take_reports(now_s) if serves_reports else self._next_index
         changes = self._changes.values()
-        return [x.item for x in changes if x.advance_backoff(now_s) or x.index >= start_index]
+        due_indexes = {each.index for each in changes if each.advance_backoff(now_s)}
+        # A repeat must not overtake the earlier changes that a reconnected user is waiting for.
+        is_replay = serves_reports or due_indexes
+        start_index = self._take_reports(now_s) if is_replay else self._next_index
+        return [x.item for x in changes if x.index in due_indexes or x.index >= start_index]
 
     def _take_reports(self, now_s: float) -> int:
         """Return the index of the first change that the users who have reported may lack."""
