@@ -7,6 +7,7 @@ from cellmesh.client.model import Version
 from cellmesh.errors import InputError
 from cellmesh.gateways.bridge.feed import Feed
 from cellmesh.gateways.bridge.items import Alert, Marker, Shown
+from cellmesh.gateways.presentation import replace_control_characters
 from cellmesh.scenario.names import get_lookup_key
 
 Dismissible = Alert | Marker
@@ -56,12 +57,12 @@ def _select_first_item(
     shown = feed.get_item(Shown, Shown(first.key, None).key)
     if first in active_items and shown and not shown.has_predecessor:
         return [first]
-    choices = " or ".join(
-        repr(_format_reference(each))
-        + (f" for {each.text!r}" if isinstance(each, Alert) else f" of {each.logged.owner}")
+    choices = " or ".join(  # A user copies the command, so it has no quotes and no escapes.
+        f"dismiss {_format_reference(each)} "
+        + (f"({each.text!r})" if isinstance(each, Alert) else f"(of {each.logged.owner})")
         for each in active_items
     )
-    raise InputError(f"{_get_name(first)!r} may mean an earlier one, so dismiss {choices}")
+    raise InputError(f"{_get_name(first)!r} may mean an earlier one, so {choices}")
 
 
 def _get_name(item: Dismissible) -> str:
@@ -73,4 +74,4 @@ def _format_reference(item: Dismissible) -> str:
     if isinstance(item, Alert):
         return f"{item.name} {item.call_id}"
     numbers = (item.logged.owner_address, item.version.epoch, item.version.sequence)
-    return f"{_get_name(item)} {'-'.join(map(str, numbers))}"
+    return f"{replace_control_characters(_get_name(item))} {'-'.join(map(str, numbers))}"
