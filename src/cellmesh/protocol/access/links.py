@@ -14,7 +14,6 @@ import numpy as np
 
 from cellmesh.protocol.access.link_model import LEVEL_STEP_DB, MAX_LEVEL, OWN_LEVEL, LinkModel
 from cellmesh.protocol.access.neighbours import (
-    NEIGHBOUR_TIMEOUT_LAPS,
     PATH_LOSS_DB_PER_DECADE,
     Neighbours,
 )
@@ -35,6 +34,8 @@ MIN_WRITE_INTERVAL_LAPS = 2
 SWITCH_DELAY_LAPS = 4  # From a cell's stamp to its plan, so that all repeaters switch in one lap.
 MAX_SWITCH_DELAY_LAPS = 10  # While further cells keep arriving.
 MIN_MONITORED_SHARE = 0.6  # Of a repeater's turns, at a repeater that may report it as lost.
+SILENT_TURN_COUNT = 7  # Of a lost repeater, so that a bridge is reported sooner,
+MIN_SILENT_LAPS = 3  # but not in less time, or sooner after a change of the plan.
 RANK_DELAY_LAPS = 2  # For each repeater that receives it better, and so reports it first.
 
 # Of sending the checks of the held cells in a turn: while one is missing, or recent, and otherwise.
@@ -71,7 +72,7 @@ class LinkTable:
         self._cells: list[Cell | None] = []
         self._has_heard_checks = False
         self._isolated_us = 0  # When this repeater last heard no other.
-        self._are_cells_confirmed = False  # Since then, by their stamps or by another's checks.
+        self._is_plan_confirmed = False  # Since then, by its cells' stamps or by another's checks.
         self._changed_us = 0  # When `_cells` did.
         self._write_us = MEASUREMENT_LAPS * grid.lap_us  # No cell is written before this.
         self._planned_model: LinkModel | None = None
@@ -84,7 +85,7 @@ class LinkTable:
         """Return this repeater's colours in a lap that starts at that mesh time, given a plan."""
         self._update_model(now_us)
         if self._neighbours.list_relays(now_us).keys().isdisjoint(self._grid.repeaters):
-            self._isolated_us, self._are_cells_confirmed = now_us, False
+            self._isolated_us, self._is_plan_confirmed = now_us, False
             return set()
         cells = list(filter(None, self._cells))
         if self.model != self._planned_model and 2 * len(cells) >= len(self._cells):
@@ -101,8 +102,8 @@ class LinkTable:
             return set()
         # After an absence the cells may be outdated, and their plan would jam the present one.
         isolated_us = lap_start_us - (now_us - self._isolated_us) - self._grid.lap_us
-        self._are_cells_confirmed |= all(x.stamp * MILLISECOND_US > isolated_us for x in cells)
-        turns = self.plan.turns if self._are_cells_confirmed else ()
+        self._is_plan_confirmed |= all(x.stamp * MILLISECOND_US > isolated_us for x in cells)
+        turns = self.plan.turns if self._is_plan_confirmed else ()
         colours = {colour for colour, senders in enumerate(turns) if self._zone in senders}
         return colours or {rng.randrange(self._grid.colour_count)}
 
@@ -144,7 +145,7 @@ class LinkTable:
             return None
         probability = MIN_CHECK_PROBABILITY
         is_complete = all(self._cells[zone] for zone in np.flatnonzero(self.model.is_sender))
-        if not is_complete or (self.plan is not None and not self._are_cells_confirmed):
+        if not is_complete or (self.plan is not None and not self._is_plan_confirmed):
             probability = MISSING_CHECK_PROBABILITY
         elif now_us < self._changed_us + SWITCH_DELAY_LAPS * self._grid.lap_us:
             probability = RECENT_CHECK_PROBABILITY
@@ -155,7 +156,7 @@ class LinkTable:
         self._has_heard_checks = True
         self._update_model(now_us)
         own_checks = self._compute_checks(salt)
-        self._are_cells_confirmed |= own_checks == item.checks
+        self._is_plan_confirmed |= own_checks == item.checks and self.model == self._planned_model
         checks = zip(self._cells, own_checks, item.checks, strict=False)
         return [cell for cell, own_check, check in checks if cell and own_check != check]
 
@@ -174,27 +175,30 @@ class LinkTable:
 
     def _measure_level(self, zone: int, old_level: int, evidence_us: int, now_us: int) -> int:
         neighbour = self._neighbours.get(self._grid.repeaters[zone])
-        if neighbour is not None and neighbour.heard_us > now_us - self._neighbours.timeout_us:
+        since_us = now_us - MIN_SILENT_LAPS * self._grid.lap_us
+        if neighbour is not None and (neighbour.heard_us > since_us or self.plan is None):
             return min(1 + int(max(0, neighbour.margin_db)) // LEVEL_STEP_DB, MAX_LEVEL)
-        if self.model is None or self.model.is_lost[zone] or not self._are_cells_confirmed:
+        if self.model is None or self.model.is_lost[zone] or not self._is_plan_confirmed:
             return old_level
         if old_level == LOST_LEVEL:  # That repeater has written since, so only the link has failed.
             return 0
         # The plan may jam a link against the estimate, unless it has delivered a turn.
         is_confirmed = neighbour is not None and neighbour.heard_us > self._planned_us
         timeout_us = self._get_timeout_us(zone) * (1 if is_confirmed else 2)
-        is_lost = old_level and now_us > max(self._planned_us, evidence_us) + timeout_us
+        min_us = self._planned_us + MIN_SILENT_LAPS * self._grid.lap_us
+        is_lost = old_level and now_us > max(min_us, evidence_us + timeout_us)
         return LOST_LEVEL if is_lost else old_level
 
     def _get_timeout_us(self, zone: int) -> float:
         """Return after how long a silence this repeater reports that of `zone` as lost."""
-        if self.plan is None or not any(zone in senders for senders in self.plan.turns):
+        if self.plan is None or not (turn_count := sum(zone in x for x in self.plan.turns)):
             return math.inf
         shares = self.plan.shares[zone, len(self._cells) :]
         if shares[self._zone] < MIN_MONITORED_SHARE:
             return math.inf
         rank: int = np.argsort(-shares, kind="stable").tolist().index(self._zone)
-        return (NEIGHBOUR_TIMEOUT_LAPS + RANK_DELAY_LAPS * rank) * self._grid.lap_us
+        lap_count = max(MIN_SILENT_LAPS, SILENT_TURN_COUNT / turn_count)
+        return (lap_count + RANK_DELAY_LAPS * rank) * self._grid.lap_us
 
     def _is_outdated(self, model: LinkModel, old_levels: bytes, levels: list[int]) -> bool:
         """A changed margin waits for the pending plan, which it would otherwise postpone."""
