@@ -39,12 +39,18 @@ def list_offsets(context: NodeContext, record: Record, free_bits: int) -> list[i
 
 
 class BulletinUplink:
-    """A radio also sends its pending bulletins in turn slots, which hold most of them whole."""
+    """A radio also sends its pending bulletins in turn slots, which hold most of them whole.
+
+    A turn drowns them at most repeaters, so they take a round's report slots if those are as long.
+    """
 
     def __init__(self, context: NodeContext, grid: SlotGrid, state: NodeState) -> None:
         self._context = context
         self._state = state
         self._is_enabled = grid.lane_count >= 2 and not context.is_repeater
+        size_bytes = grid.get_size_bytes(grid.get_slot(SlotKind.REPORT, 0), grid.report_count)
+        is_long = size_bytes >= grid.sizes_bytes[SlotKind.TURN]
+        self._slot_kind = SlotKind.REPORT if is_long else SlotKind.TURN
         self._repaid_us = 0  # Each frame adds an interval.
         self._fragment_count = 0
 
@@ -53,7 +59,7 @@ class BulletinUplink:
 
     def draw_records(self, kind: SlotKind, now_us: int) -> list[Record]:
         """Return the records of a call frame in a slot of `kind`, if any."""
-        if kind is not SlotKind.TURN or not self.has_records():
+        if kind is not self._slot_kind or not self.has_records():
             return []
         rng, debt_us = self._context.rng, max(0, self._repaid_us - now_us)
         if rng.random() >= FRAME_WEIGHT / (1 + debt_us / FRAME_INTERVAL_US) ** 2.5:

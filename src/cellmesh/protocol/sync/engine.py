@@ -367,7 +367,8 @@ class Gossip:
             if frame and is_weak_reader(grid, self._neighbours, self._turns.links, now_us):
                 frame.body.add_item(WeakReaderMarker())
         elif activity is Activity.CALL:
-            slot_count = CALL_REPORT_COUNT if grid.get_kind(slot) is SlotKind.REPORT else 1
+            if grid.get_kind(slot) is SlotKind.REPORT:
+                slot_count = grid.find_slot(SlotKind.WINDOW, slot) - slot
             frame = self._build_call(slot, slot_count, now_us)
         elif activity is Activity.PEER_FRAME:
             window = grid.find_slot(SlotKind.WINDOW, slot)
@@ -505,9 +506,10 @@ class Gossip:
 
     def _find_call_slot(self, first_slot: int) -> int:
         grid = self.grid
-        window = grid.find_slot(SlotKind.WINDOW, first_slot + CALL_REPORT_COUNT)
+        report_count = CALL_REPORT_COUNT if self._window.calls.has_calls() else grid.report_count
+        window = grid.find_slot(SlotKind.WINDOW, first_slot + report_count)
         kinds = (SlotKind.WINDOW, SlotKind.TURN)
-        return min(window - CALL_REPORT_COUNT, *(grid.find_slot(x, first_slot) for x in kinds))
+        return min(window - report_count, *(grid.find_slot(x, first_slot) for x in kinds))
 
     def _build_call(self, slot: int, slot_count: int, now_us: int) -> OutgoingFrame | None:
         """A relay on a single path borrows turns and uses windows for any message instead."""
