@@ -11,11 +11,14 @@ from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import POSITION, Cell
 from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row
+from cellmesh.protocol.places import pack_place
 from cellmesh.protocol.provisioning import Enrolment, NodeKind, provision_network
+from cellmesh.protocol.sync.bulletins import BulletinUplink
 from cellmesh.protocol.sync.offers import MAX_LACK_LAPS, Offers
 from cellmesh.protocol.sync.queue import GossipQueue
 from cellmesh.protocol.sync.reporter import Reporter
 from cellmesh.protocol.sync.row_selection import RowSelector
+from cellmesh.protocol.values import PLACE_KINDS
 from cellmesh.protocol.wire.frames import LivenessSet
 
 
@@ -46,6 +49,14 @@ def test_first_retry_in_congested_windows_waits_for_the_echo(large_grid):
 def test_weak_sender_persists_while_few_senders_wait(large_grid):
     slot = large_grid.get_slot(SlotKind.WINDOW, BACKLOG_ROUNDS + 1)
     assert create_congested_backoff(large_grid, 20).get_probability(slot, False) > 0.25
+
+
+def test_bulletin_takes_the_report_slots_where_those_are_as_long_as_a_turn(large_grid, ana):
+    """A relay's turn drowns a radio at most repeaters, and the reports of other radios do not."""
+    assert large_grid.report_count == 4
+    ana.state.write_cell(PLACE_KINDS[0], pack_place(None), ana.now_us)
+    uplink = BulletinUplink(ana.context, large_grid, ana.state)
+    assert [kind for kind in SlotKind if uplink.draw_records(kind, 0)] == [SlotKind.REPORT]
 
 
 def test_fix_after_missed_reports_goes_before_a_regular_one(ridge):
