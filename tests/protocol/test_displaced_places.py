@@ -2,9 +2,11 @@
 
 import random
 
+import msgspec
 import pytest
 
 from cellmesh.node.writes import PlaceWrite, StatusWrite
+from cellmesh.protocol.core.outbox import RESTORED_KEY
 from cellmesh.protocol.core.owner import Owner
 from cellmesh.protocol.core.records import DISPLACED_KINDS, STATUS
 from cellmesh.protocol.places import PlaceValue, pack_place, unpack_place
@@ -156,6 +158,24 @@ def test_deletion_of_a_place_that_never_left_erases_no_unseen_one(ana, ben):
     write_place(ana.wipe(), 0, HELISPOT)
     write_place(ana, 0, None, ben)
     assert_places([HAZARD], ana, ben)
+
+
+@pytest.mark.parametrize(
+    "is_known",
+    [True, pytest.param(False, marks=expect_miss("journal/bug-wiped-owner-replaces-place.md"))],
+)
+def test_deleting_a_restored_place_revives_no_deleted_one(ana, ben, is_known):
+    write_place(ana, 0, SPRING, ben)
+    snapshot = ana.take_snapshot()
+    ana.write_status("lost")
+    for place in (None, HAZARD, None):
+        write_place(ana, 0, place, ben)
+    ana.restart(snapshot | ({RESTORED_KEY: msgspec.msgpack.encode(True)} if is_known else {}))
+    write_place(ana, 0, None, ben)
+    exchange_records(ana, ben)
+    places = list_places(ben.view_owner(ana))
+    assert set(places) <= {HAZARD}
+    check_limit([len(places)], 0, 1)
 
 
 def test_client_deletes_a_moved_place_for_good(ana, ben, cho):

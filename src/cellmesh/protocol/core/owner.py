@@ -89,7 +89,7 @@ class OwnCell(msgspec.Struct, array_like=True):
     seen_stamp: int | None = None
     source_kind: int | None = None  # Of a moved place that no client has written since.
     disk_tag: int | None = None  # See `overwrites.py`.
-    is_restored: bool = False  # Of an emergency: the host has put it back from a backup.
+    is_restored: bool = False  # Of an emergency or a place: the host has put it back from a backup.
     sent_stamp: int | None = None  # With `seen_stamp`: that place's first stamp on a set clock.
     deleted_value: str | None = None  # Of a deletion: the place that it has deleted.
 
@@ -127,13 +127,15 @@ class Owner:
         self.copied_cells: dict[int, Cell] = {}  # By kind: held elsewhere, and not yet reported so.
         self._has_contact = False
         self.is_ended = self.has_lost_disk = False
+        is_restored = context.load_record(RESTORED_KEY, False)
         for kind, own in context.load_records(OWN_KEY_PREFIX, OwnCell):
             own.value = freeze_value(own.value)
             self._own[int(kind)] = own
             store.load_cell(Cell(self._address, int(kind), own.stamp, own.value))
-        if EMERGENCY in self._own and context.load_record(RESTORED_KEY, False):
-            self._own[EMERGENCY].is_restored = True
-            context.store_record(f"{OWN_KEY_PREFIX}{EMERGENCY}", self._own[EMERGENCY])
+            if (int(kind) == EMERGENCY or int(kind) in PLACE_KINDS) and is_restored:
+                # The lost disk has continued from this version, and may have replaced it.
+                own.is_restored, own.seen_stamp, own.sent_stamp = True, None, None
+                context.store_record(f"{OWN_KEY_PREFIX}{kind}", own)
 
     def get_cell(self, kind: int) -> Cell | None:
         return self._store.cells[kind][self._address]
