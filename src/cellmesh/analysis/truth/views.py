@@ -107,16 +107,17 @@ class ReaderView:
     def fill_periods(
         self, periods: Iterable[tuple[int, int, int]], versions: VersionIndex
     ) -> "ReaderView":
-        """Return a copy that shows each (rank, start_us, end_us). Its rank stays until a reset."""
+        """Return a copy that shows each (rank, start_us, end_us)."""
         view = copy.copy(self)
         for rank, start_us, end_us in periods:
             cell = versions.cells[rank]
-            row = view.find_rows(np.array([cell]), np.array([start_us]))[0] + 1
-            view.cells = np.insert(view.cells, row, cell)
-            view.ranks = np.insert(view.ranks, row, rank)
-            view.times_us = np.insert(view.times_us, row, start_us)
-            view.is_recorded = np.insert(view.is_recorded, row, False)
-            is_inside = (view.times_us > start_us) & (view.times_us < end_us)
+            times_us = np.array([start_us, end_us][: 1 + (end_us < NEVER_US)])
+            rows = view.find_rows(np.full(len(times_us), cell), times_us)
+            view.cells = np.insert(view.cells, rows + 1, cell)
+            view.ranks = np.insert(view.ranks, rows + 1, view.ranks[rows])
+            view.times_us = np.insert(view.times_us, rows + 1, times_us)
+            view.is_recorded = np.insert(view.is_recorded, rows + 1, False)
+            is_inside = (view.times_us >= start_us) & (view.times_us < end_us)
             view.ranks[(view.cells == cell) & is_inside] = rank
             view._sort_keys = combine_keys(view.cells, view.times_us)
         view._ends_us = view._compute_ends_us()
