@@ -21,7 +21,7 @@ That lets readers keep deleted places too, which the same tester needed: a new p
 
 **Still open.** If the owner never hears any other record of its lost disk, no node writes `LOSS`, and the place stays on the readers' disks unlisted
 (`test_place_of_a_wiped_owner_does_not_replace_an_unseen_one` without a status). It is also lost if all 16 cells are in use, or if the new disk creates, deletes and again creates a place in that cell before it hears anything
-(7 of 1,500 random histories): readers and the owner keep one replaced version for each cell.
+(7 of 1,350 random histories): readers and the owner keep one replaced version for each cell.
 A deleted place can return if only a reader that missed the deletion is left, and until another reader's word arrives. A new reader shows a moved place as current.
 The fix has added one wrong answer, which the same tester found: after a rollback that the owner cannot notice, editing or deleting the backup's place before it has caught up can bring back a place that the lost disk
 had created and deleted in that cell. `cellmesh restore` is not affected (`test_deleting_a_restored_place_revives_no_deleted_one`).

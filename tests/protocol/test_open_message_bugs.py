@@ -92,3 +92,16 @@ def test_restart_without_a_lost_disk_retains_one_message_for_each_recipient(ana,
     later = [ana.send_acknowledged_message(name, "later") for name in ["cho"] * RING_SIZE + ["ben"]]
     ridge.merge_records(first, *later)
     assert ridge.state.store.get_record(first.key) is None
+
+
+@EXPECT_MISS
+def test_message_waits_for_what_its_sender_has_recovered_of_two_lost_disks(ana, ben):
+    first = [ana.send_message("ben", text) for text in ("missing", "held")]
+    second = ana.wipe().send_message("ben", "second")
+    ana.wipe().merge_records(*first, second)
+    entries = ben.deliver_records(first[1], second, ana.send_message("ben", "third"))
+    entries += ben.deliver_records(first[0])
+    kinds = [each.split()[0] for each in entries]
+    assert sorted(set(kinds) - {"reset"}) == ["held", "missing", "second", "third"]
+    assert "reset" in kinds[: kinds.index("third")]
+    check_limit([kinds.index("third") < kinds.index("held")], 0, 1)
