@@ -73,7 +73,7 @@ def test_bridges_get_more_turns_which_pass_to_the_others_when_they_crash(tmp_pat
 
 
 @pytest.mark.slow
-@expect_miss("journal/bug-false-gone-on-hills.md")
+@expect_miss("journal/measured-links.md")
 def test_messages_cross_the_ridge_within_a_minute(summary):
     assert summary["safety_violation_count"] == 0
     check_limit([summary["message_delay_s"]["p99"]], 60, 400)

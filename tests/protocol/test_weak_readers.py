@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from cellmesh.protocol.access.links import LinkTable
+from cellmesh.protocol.access.links import MIN_CELL_COUNT, LinkTable
 from cellmesh.protocol.access.neighbours import Neighbour, Neighbours
 from cellmesh.protocol.core.records import LINKS, Cell
 from cellmesh.protocol.provisioning import Enrolment, NodeKind, provision_network
@@ -35,8 +35,9 @@ def is_marked(radio, links, repeater_count):
 
 
 def test_radio_is_weak_if_it_receives_few_repeaters_that_have_published_links(radio, links):
-    assert not is_marked(radio, links, 2)
-    radio.state.store.set_cell(Cell(3, LINKS, 1, bytes(16)), 0)
+    for owner in range(MIN_CELL_COUNT):  # One repeater with a wrong site publishes on flat ground.
+        assert not is_marked(radio, links, 2)
+        radio.state.store.set_cell(Cell(owner, LINKS, 1, bytes(16)), 0)
     assert is_marked(radio, links, 2)
     assert not is_marked(radio, links, 12)
 

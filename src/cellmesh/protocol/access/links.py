@@ -13,10 +13,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from cellmesh.protocol.access.link_model import LEVEL_STEP_DB, MAX_LEVEL, OWN_LEVEL, LinkModel
-from cellmesh.protocol.access.neighbours import (
-    PATH_LOSS_DB_PER_DECADE,
-    Neighbours,
-)
+from cellmesh.protocol.access.neighbours import PATH_LOSS_DB_PER_DECADE, Neighbours
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.access.turn_plan import TurnPlan, plan_turns
 from cellmesh.protocol.core.clock import MILLISECOND_US
@@ -110,7 +107,8 @@ class LinkTable:
     def are_published(self) -> bool:
         """A radio holds only the cells that it has overheard, so their checks count too."""
         cells = self._store.cells[LINKS]
-        return self._has_heard_checks or any(cells[each] for each in self._grid.repeaters)
+        cell_count = sum(cells[each] is not None for each in self._grid.repeaters)
+        return self._has_heard_checks or cell_count >= MIN_CELL_COUNT
 
     def get_lost_share(self) -> float:
         """Return the share of the repeaters that the plan omits, and that may follow another."""
