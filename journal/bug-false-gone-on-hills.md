@@ -35,7 +35,7 @@ every repeater. `millbrook` could not show that. Such an owner now starts with n
 **Cost.** Positions are 16% staler on `morning` and 28% on `churn`, and as before on `millbrook`. The last row costs less, and had no false report on the hills either.
 It was not taken, because it leaves a reader behind a ridge fewer sets before its timeout, and one run cannot show that they suffice.
 
-**Still open.** The map and the messages are [slow on hills](../README.md#known-issues), because turns are paired and zones estimated by distance.
+The map and the messages were also slow on hills, because turns were paired and zones estimated by distance: see [measured links](measured-links.md).
 
 **Tests.** `test_radio_that_is_switched_on_calls_for_no_heartbeat`, `test_relay_renews_the_readers_that_hear_no_other_relay`, and tests/field_faults/test_hills.py, which had 19 false reports.
 `test_sets_renew_a_weak_reader_while_another_partition_ages` required that overheard rows end the need for a heartbeat, which is this bug. Its rows are now the relay's own.

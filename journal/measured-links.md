@@ -20,11 +20,12 @@ a repeater in range follows that repeater's margin to the zone's own, with littl
 ## Design
 
 - **A `LINKS` cell** has a repeater's margin to each other one, in 3 bits. A repeater writes it if two of its margins are 25 dB off the distance model, or three others have written theirs.
-  No repeater of `millbrook` or `wide` has even one such link, so flat meshes send the same frames as before; `district` has the same history hash.
+  In 60 draws each of the shadowing of `millbrook`, `wide`, `thousand` and `district`, at most one repeater would. So flat meshes send the same frames as before; `district` has the same history hash.
 - **One plan**, derived alike by all. A repeater's weight grows with its share of the paths between zones. Each gets one turn, and up to three more
   where its gain exceeds its partners' loss. No threshold says what a bridge is, and valleys that terrain isolates share a turn among three or four. It takes 0.1 s to compute.
-- **A lost repeater** is reported by its best neighbour, and refutes that with a later stamp, as in SWIM. Of three crashed bridges, all had given up their turns after 400 s.
+- **A lost repeater** is reported by its best neighbour, and refutes that with a later stamp, as in SWIM. In `small_hills`, two crashed bridges are reported after 100 s, and the new plan follows four laps later.
 - **A weak reader** marks its reports, and the repeaters that capture them send its messages and summaries themselves.
+- **Other weights and powers**, where links are published: see the second table of real runs.
 
 ## A model chose the plan
 
@@ -71,11 +72,27 @@ Messages in the model, over five valleys:
 | The floor | 1,800 s | 65 / 447 / 1,258 | |
 | The first plan without its delay; or cells after 4 laps and half the checks | 1,800 s | 43 / 456 / 1,227; 40 / 474 / 1,331 | No difference |
 
+Seed 1 of `hills` and of `north`, for 2,700 s, with the other changes to repair and windows. Each row adds to the last one in bold:
+
+| Step | `hills` | `north` |
+|---|---|---|
+| **Plan, zones and marker** | 60 / 398 / 1,295 | 987 / 757 / 1,740 |
+| **A direct message weighs 3.** On `north`, direct messages that no send reached fell from 2.6% of the weight to none | 50 / 393 / 1,253 | 1,078 / 750 / 1,785 |
+| Reports 1.5 dB lower for each repeater in range | 55 / 501 / 1,502 | |
+| That, for retries too, and peer frames at −9 dBm | 39 / 465 / 1,304 | 459 / 801 / 2,063 |
+| **Peer frames at −9 dBm** | 55 / 365 / 1,171 | 115 / 907 / 2,238 |
+| That, and reports at full power; chosen too | 38 / 352 / 1,195 | 112 / 868 / 1,861 |
+| That peer power, and missed fixes weigh 0.2; chosen too | 34 / 344 / 1,154 | 840 / 881 / 1,946 |
+
+The last three steps are each within the noise of single runs, and `north`'s positions got worse with them. They rest on their causes. Five to ten peer frames in a round reached the repeaters
+with 30 to 50 dB of margin, and took nine windows in a row from a weak sender. The model gives 6% for the weight of missed fixes. It also promised that power by the number of repeaters in range raises
+the capture of reports from 83% to 88%, but it had no peer frames, and a truck's list of margins is minutes old.
+
 **False reports of a lost repeater** came every 10 minutes at first: the plan jammed a link against its own estimate, or a relaying radio did. A report now
-also needs the absence of indirect evidence, and twice the time if the link has not worked under this plan. About one in 20 minutes remains, and costs two cells.
+also needs the absence of indirect evidence, and twice the time if the link has not worked under this plan. Some remain, and each costs two cells. Restarting the timeout with each new plan let dead bridges keep their turns for 11 minutes, so it no longer restarts.
 
 **A returning bridge jammed the mesh.** It took the four turns of the plan on its disk, its victims were reported as lost, and 20 cells followed in 6 minutes.
-After an absence, a repeater now takes one random turn in a lap until a neighbour's checks equal its own.
+After an absence, a repeater now takes one random turn in a lap until it has a current plan, and a neighbour's checks equal its own.
 
 **The marker on flat ground** gave `wide` a message p99 of 101 s in one run, against at most 61 s. The slow messages were not to marked radios, so it had no gain there, and it is sent only where links are published.
 

@@ -36,5 +36,5 @@ reach of 0.62; with 4 it had 0.69.
 
 ## Left open
 
-Sites ignore terrain: two distant repeaters on facing ridges may share a turn. `wide` has a reach of only 0.48,
+Sites ignore terrain, where [measured links](measured-links.md) have since replaced them. `wide` has a reach of only 0.48,
 because two senders cannot cover it, and the number of colours follows from the roster alone.
