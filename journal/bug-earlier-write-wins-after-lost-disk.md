@@ -25,8 +25,7 @@ A wiped reader showed the earlier value that a wiped owner had adopted, because 
   For that, a disk without a wall clock puts an 8-bit tag into the session ids of its receipts. Without the tag, four tests lost the later status of a wiped radio at the reader. That covers seed 9105127 and the old undated backup.
 
 The cost is promise 5 for those cells: a new or wiped reader lists a once-wiped radio's adopted name, status and places as `last_known` until a client writes them, even if they are right. An active call is never withheld.
-The code counts places oldest first, so such a reader also withholds a backup's place that is older than an adopted one.
-The checker counts these cases as converged (`analysis/checks/guesses.py`). It cannot see a disk's first contact, so it also excuses an older disk that has never shown the cell. Tests: test_guessed_cells.py, `test_no_node_shows_an_earlier_status_that_nothing_orders`, and the random histories of
+The checker counts these cases as converged, [and no others](bug-checker-excuses-withheld-values.md). Tests: test_guessed_cells.py, `test_no_node_shows_an_earlier_status_that_nothing_orders`, and the random histories of
 test_core_search.py, in which a status may now go back only after a restore.
 
 ## A clear took the cell of a later call
@@ -46,6 +45,7 @@ A call for help is [safe](calls.md) in all of these, and the owner says `last_kn
 | Two lost disks wrote within 15 s of each other. The later status is lost, and readers that showed it say `last_known` | A later boot dates a provisional write 10 s early. The second loss took the bound that would have raised it | An exact write time on every version: 9 bytes in each send | `test_later_status_is_kept_although_nothing_orders_it` |
 | The same after a backup of a write without a wall clock, more than three such boots old | Its receipt has left the ring of three | An unbounded ring. One receipt for each disk would also cover a restored disk's new writes | The same |
 | A wiped reader shows an adopted position or telemetry | A fix has no hash to carry the mark | Two layouts of rows for guesses. Not built: the next fix or reading replaces such a guess, unless it was set by hand | `test_wiped_reader_does_not_show_a_position_that_its_owner_has_adopted` |
+| A new reader withholds a restored place that is older than an adopted one | The code counts places oldest first | A range of places. Not built: with 16 places that is 1,096 codes instead of 136, so a wrong set of texts would pass once in 950 times instead of 7,700 | `test_wiped_reader_shows_a_restored_place_that_is_older_than_an_adopted_one` |
 | A clear takes the cell of a later call that is acknowledged, or was raised in contact while the clear's disk has ended calls of other boots | Only the last end receipts travel with it | All of them, or waiting for the call log | `test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock` |
 | A write without a wall clock, dated by a lagging mesh clock, yields after a restart (season seeds 3022 and 40059: telemetry that never left its owner) | A restored backup of an earlier write looks the same | A receipt for every write without a wall clock, also in contact | `test_later_status_is_kept_although_nothing_orders_it` |
 | Readers keep an earlier status with a higher stamp until its owner is heard again | Only the owner compares write times | | |

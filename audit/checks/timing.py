@@ -6,7 +6,15 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from audit.checks import Finding
-from audit.checks.index import CELL_NAMES, RecordIndex, get_cell, get_stored_cell, is_present
+from audit.checks.index import (
+    CELL_NAMES,
+    RecordIndex,
+    convert_value,
+    get_cell,
+    get_stored_cell,
+    is_present,
+    list_cells,
+)
 from audit.checks.order import get_report_times_s
 from cellmesh.client.model import NodeView, Version
 
@@ -106,11 +114,15 @@ def _measure_acknowledgements(index: RecordIndex, timing: Timing) -> None:
 def _measure_cell_convergence(index: RecordIndex, timing: Timing) -> None:
     """A copy converges at the first poll from which it equals the owner's final version."""
     quiet_s = index.phase_times_s["quiet"]
-    final_versions: dict[str, list[Version | None]] = {}
-    for node in index.node_names:
-        for _, views in index.iterate_polls(node):
-            final_versions[node] = _list_versions(index, views[node], node)
+    own_views = {
+        node: views[node] for node in index.node_names for _, views in index.iterate_polls(node)
+    }
+    final_versions = {
+        node: _list_versions(index, view, node, set()) for node, view in own_views.items()
+    }
+    guess_times_s = _find_guess_times_s(index, own_views)
     for reader in index.node_names:
+        guesses = _list_withholdable_cells(index, reader, guess_times_s)
         delays_s = dict.fromkeys(final_versions, math.inf)
         poll_count = 0
         for read, views in index.iterate_polls(reader):
@@ -118,7 +130,7 @@ def _measure_cell_convergence(index: RecordIndex, timing: Timing) -> None:
                 continue
             poll_count += 1
             for owner, expected in final_versions.items():
-                is_current = _list_versions(index, views.get(owner), reader) == expected
+                is_current = _list_versions(index, views.get(owner), reader, guesses) == expected
                 delay_s = min(delays_s[owner], read.start_s - quiet_s)
                 delays_s[owner] = delay_s if is_current else math.inf
         if poll_count > 1:
@@ -130,17 +142,54 @@ def _measure_cell_convergence(index: RecordIndex, timing: Timing) -> None:
             _add_convergence_finding(timing, reader, quiet_s, delays_s[owner], f"{owner}'s cells")
 
 
-def _list_versions(index: RecordIndex, view: NodeView | None, reader: str) -> list[Version | None]:
-    """What an owner has adopted is only last known to it, and a text to a reader with a lost disk.
+def _list_withholdable_cells(
+    index: RecordIndex, reader: str, write_times_s: dict[tuple[str, str], float]
+) -> set[tuple[str, str]]:
+    """Return the guesses of which an earlier disk of `reader` may have shown a later version.
+
+    Its present disk has not shown that cell, nor any cell of that owner before the write.
+    """
+    if not index.has_lost_disk(reader, 0):
+        return set()
+    guesses = set(write_times_s)
+    for read, views in index.iterate_polls(reader):
+        if not index.has_lost_disk(reader, read.start_s):
+            guesses = {
+                (owner, name)
+                for owner, name in guesses
+                if not get_cell(views.get(owner), name)
+                and not (read.end_s < write_times_s[owner, name] and list_cells(views.get(owner)))
+            }
+    return guesses
+
+
+def _find_guess_times_s(
+    index: RecordIndex, own_views: dict[str, NodeView]
+) -> dict[tuple[str, str], float]:
+    """Return when each text was written that its owner lists as last known after a lost disk."""
+    report_times_s = get_report_times_s(index)
+    times_s = {}
+    for owner, view in own_views.items():
+        for name, cell in list_cells(view.last_known if index.has_lost_disk(owner, 0) else None):
+            if name not in ("position", "telemetry"):
+                value, writes = convert_value(cell.value), index.writes.get((owner, name), ())
+                times_s[owner, name] = min(
+                    [report_times_s.get((owner, name, cell.version), 0)]
+                    + [each.start_s for each in writes if each.value == value]
+                )
+    return times_s
+
+
+def _list_versions(
+    index: RecordIndex, view: NodeView | None, reader: str, guesses: set[tuple[str, str]]
+) -> list[Version | None]:
+    """What an owner has adopted is only last known to it, and each of `guesses` to `reader`.
 
     So is a call that withholds a clear.
     """
     stored_names: set[str] = set()
     if view is not None and index.has_lost_disk(view.name, 0):
-        if index.has_lost_disk(reader, 0):
-            stored_names |= set(CELL_NAMES) - (
-                {"position", "telemetry"} if view.name != reader else set()
-            )
+        stored_names = {x for x in CELL_NAMES if view.name == reader or (view.name, x) in guesses}
         if any(call.active for call in view.calls):
             stored_names.add("emergency")
     cells = (

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from audit import record
 from audit.checks.index import RecordIndex
 from audit.checks.liveness import check_last_writes, check_restored_gone_states
+from audit.checks.timing import measure_timing
 from audit.report import check_record, report_record
 from cellmesh.client.model import (
     Cell,
@@ -16,6 +17,7 @@ from cellmesh.client.model import (
     Version,
 )
 from tests.support.audit_record import (
+    END_S,
     NEW,
     OLD,
     REPUBLISHED,
@@ -52,6 +54,32 @@ def test_doctored_last_known_is_reported(builder, disk_action, last_known, expec
     builder.restart_node("reader", 710, disk_action)
     builder.poll_node(720, None, state="catching_up", last_known=last_known)
     assert builder.get_kinds() == expected
+
+
+@pytest.mark.parametrize(
+    ("wiped_s", "polled_s", "is_adopted", "expected"),
+    [
+        pytest.param(710, None, True, [], id="new disk"),
+        pytest.param(710, None, False, ["not_converged"], id="the owner shows it"),
+        pytest.param(710, 720, True, ["not_converged"], id="the disk has shown it"),
+        pytest.param(100, 200, True, ["not_converged"], id="older disk"),
+        pytest.param(None, None, True, ["not_converged"], id="first disk"),
+    ],
+)
+def test_last_known_status_converges_only_if_the_reader_cannot_know_it(
+    builder, wiped_s, polled_s, is_adopted, expected
+):
+    builder.restart_node("owner", 700, "wipe")
+    if wiped_s:
+        builder.restart_node("reader", wiped_s, "wipe")
+    if polled_s:
+        identity = Cell("name", Version(1, 0xA, 0), None)
+        builder.poll_node(polled_s, NEW if polled_s > 410 else None, display_name=identity)
+    builder.poll_node(END_S, None if is_adopted else NEW, "owner", last_known=is_adopted and NEW)
+    builder.poll_node(END_S, None, last_known=NEW)
+    builder.poll_node(END_S, NEW, "other")
+    findings = measure_timing(RecordIndex(builder.events)).findings
+    assert [each.kind for each in findings] == expected
 
 
 @pytest.mark.parametrize(("healed_s", "expected_s"), [(None, 300), (900, 100)])

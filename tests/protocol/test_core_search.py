@@ -9,9 +9,11 @@ import sys
 import msgspec
 import pytest
 
+from cellmesh.protocol.context import NEVER_US
 from cellmesh.protocol.core.outbox import RESTORED_KEY
 from cellmesh.protocol.core.records import Message
 from cellmesh.protocol.core.rows import Form
+from cellmesh.protocol.core.shown_texts import ShownTexts
 from cellmesh.protocol.effects import (
     CellAcknowledged,
     GapNoticed,
@@ -53,6 +55,7 @@ class History:
         self.lost_disk_names = set()
         self.has_restored_disk = False
         self.status_readers = set()  # Those whose present disk has shown a status.
+        self.contacts_us = {}  # By name: the first contact of its present disk.
 
     def run_action(self):
         actions = [self.write_cell, self.send_message, self.pass_frame] * 2
@@ -111,6 +114,9 @@ class History:
         node = self.nodes[name]
         self.timeline.advance(RESTART_DURATION_S * (records is not None))
         self.check_nodes()
+        synced_us = node.boot_us + node.state.clock.stored_us - node.state.clock.offset_us
+        if self.contacts_us.get(name, 0) >= max(synced_us, node.boot_us):
+            self.contacts_us.pop(name, None)  # No sync has followed it, so the disk lacks it.
         if not self.has_lost_disks:
             node.wall_clock_error_s = self.rng.choice(WALL_CLOCK_ERRORS_S)
         node.boot(records, is_clock_set := self.rng.random() < 0.7)
@@ -143,10 +149,13 @@ class History:
         self.inboxes[name] = list(inbox)
         self.lost_disk_names.add(name)
         self.status_readers.discard(name)
+        self.contacts_us.pop(name, None)
         self.has_restored_disk |= is_restored
 
     def check_nodes(self):
         for name, node in reversed(self.nodes.items()):  # The owner's events depend on the others'.
+            if node.state.first_contact_us != NEVER_US:
+                self.contacts_us.setdefault(name, node.boot_us + node.state.first_contact_us)
             for event in node.take_events():
                 self.check_event(name, event)
             shown_copies, node.shown_copies = node.shown_copies, []
@@ -262,8 +271,7 @@ class History:
             view = node.view_owner(self.owner)
             # An owner lists what it has adopted as last known, and so does a status's new reader.
             adopted = view.last_known if node is self.owner and name in self.lost_disk_names else {}
-            is_guess = CellKind.STATUS in self.owner.view_owner(self.owner).last_known
-            if is_guess and node is not self.owner and name not in self.status_readers:
+            if node is not self.owner and self.may_withhold_status(name):
                 adopted = {k: cell for k, cell in view.last_known.items() if k == CellKind.STATUS}
             assert (view.state, view.last_known) == (OwnerState.ALIVE, adopted), name
             cells = {**adopted, **view.cells}
@@ -280,6 +288,13 @@ class History:
                     WriteState.DELIVERED if recipient in self.nodes else WriteState.ACKNOWLEDGED
                 )
                 assert self.owner.state.get_message_state(message.id) is expected, index
+
+    def may_withhold_status(self, name):
+        """A disk cannot tell that it is a node's first, unless it met the mesh before the write."""
+        guess = self.owner.view_owner(self.owner).last_known.get(CellKind.STATUS)
+        if guess is None or name in self.status_readers:
+            return False
+        return self.contacts_us[name] >= self.writes[guess.copy.value][1]
 
     def find_last_held_write(self, kind):
         views = (node.view_owner(self.owner) for node in self.nodes.values())
@@ -304,6 +319,22 @@ def test_cell_from_a_third_clock_is_accepted_within_two_minutes(
     provisionings, monkeypatch, ring_size, seed
 ):
     run_histories(provisionings, monkeypatch, False, ring_size, [seed])
+
+
+def test_search_finds_a_guess_that_an_older_disk_withholds(provisionings, monkeypatch):
+    """Planted: no disk records its first contact."""
+    monkeypatch.setattr(ShownTexts, "note_contact", lambda *_: None)
+    history = History(provisionings, 0, True)
+    history.exchange_all()
+    history.timeline.advance(60)
+    guess = history.owner.write_status("guess")
+    history.writes[guess.value] = (0, history.timeline.now_us)
+    history.copied_values.add(guess.value)
+    history.lose_disk("ana")
+    history.owner.merge_records(guess)
+    history.restart_node("ben")
+    with pytest.raises(AssertionError, match=r"^ben"):
+        history.heal_and_check()
 
 
 def run_histories(provisionings, monkeypatch, has_lost_disks, ring_size, seeds):

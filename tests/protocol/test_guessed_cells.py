@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from cellmesh.node.writes import StatusWrite
+from cellmesh.protocol.context import NEVER_US
 from cellmesh.protocol.core.outbox import RESTORED_KEY
 from cellmesh.protocol.core.presence import Presence
 from cellmesh.protocol.core.records import EMERGENCY, END, IDENTITY, LOSS, POSITION, STATUS
@@ -167,3 +168,72 @@ def test_checker_expects_readers_to_show_what_a_wiped_owner_has_written(start_me
         mesh.apply_action(action, ["ben"])
     lags = [each for each in mesh.finish().lags if (each.reader, each.owner) == ("ben", "ana")]
     assert any("status" in each.expected for each in lags)
+
+
+def plant_withheld_status(monkeypatch, text):
+    """Make each reader hold the status `text` and never show it."""
+    set_cell = Presence._set_cell
+
+    def set_withheld_cell(self, cell, *arguments):
+        if cell.value == text:
+            self._revoke_proof(cell)
+        set_cell(self, cell, *arguments)
+        if cell.value == text:
+            self._min_proofs_us[cell.owner, STATUS] = NEVER_US
+
+    monkeypatch.setattr(Presence, "_set_cell", set_withheld_cell)
+
+
+def apply_actions(mesh, name, *actions):
+    for action in actions:
+        mesh.apply_action(action, [name])
+
+
+def is_status_reported_as_withheld(mesh, text):
+    mesh.advance(300)
+    assert mesh.get_owner("ben", "ana").last_known[STATUS].copy.value == text
+    lags = [each for each in mesh.finish().lags if (each.reader, each.owner) == ("ben", "ana")]
+    return any("status" in each.expected for each in lags)
+
+
+@pytest.mark.parametrize("clock_actions", [(), ("clock_unset",)])
+def test_checker_expects_a_write_whose_wiped_owner_restarts_before_any_contact(
+    start_mesh, monkeypatch, clock_actions
+):
+    mesh = start_mesh(duration_s=1500)
+    mesh.write_cell("ana", StatusWrite("lost disk"))
+    mesh.advance(60)
+    apply_actions(mesh, "ana", "crash", "wipe", *clock_actions, "start")
+    plant_withheld_status(monkeypatch, "new disk")
+    mesh.write_cell("ana", StatusWrite("new disk"))
+    mesh.advance(1)
+    apply_actions(mesh, "ana", "crash", "start")
+    assert is_status_reported_as_withheld(mesh, "new disk")
+
+
+def test_checker_expects_an_adopted_write_at_a_disk_that_is_older(start_mesh, monkeypatch):
+    mesh = start_mesh(duration_s=1500)
+    mesh.advance(120)
+    apply_actions(mesh, "ben", "crash")
+    mesh.write_cell("ana", StatusWrite("at the gate"))
+    mesh.advance(60)
+    apply_actions(mesh, "ana", "crash", "wipe", "start")
+    mesh.advance(120)
+    plant_withheld_status(monkeypatch, "at the gate")
+    apply_actions(mesh, "ben", "start")
+    assert is_status_reported_as_withheld(mesh, "at the gate")
+
+
+@expect_miss("journal/bug-earlier-write-wins-after-lost-disk.md")
+def test_wiped_reader_shows_a_restored_place_that_is_older_than_an_adopted_one(ana, ben):
+    restored_kind, adopted_kind = PLACE_KINDS[3:5]
+    write_cell(ana, restored_kind, "restored")
+    ana.synchronize_clocks(ben)
+    snapshot = ana.take_snapshot()
+    adopted = write_cell(ana, adopted_kind, "adopted")
+    ana.restart(snapshot).merge_records(adopted)
+    assert list(ana.view_owner(ana).cells) == [restored_kind]
+    cells, last_known = read_cells(ben.wipe(), ana)
+    assert cells | last_known == {restored_kind: "restored", adopted_kind: "adopted"}
+    assert adopted_kind in last_known
+    check_limit([len(last_known)], 1, 2)

@@ -1,9 +1,15 @@
 """The text cells for which `last_known` is the right answer at a reader that is up to date.
 
-After a lost disk, an owner may store a write again without proof that it is the last. A reader may
-withhold it if the owner has adopted it and the reader's present disk has shown no version of that
-cell, or if that disk has last shown a write which is later or of an unrelated disk.
+After a lost disk, an owner may store a write again without proof that it is the last. What a reader
+may withhold depends on the write of that cell which its present disk has last shown:
+
+- A later one: it may withhold the earlier write.
+- An earlier one: only an adopted write, and only if the two are of unrelated disks.
+- None: only a write that is adopted or is not the last, and only if the reader's disk had shown no
+  cell of the writing disk before that write. Otherwise it has replaced no disk that showed more.
 """
+
+from collections import defaultdict
 
 import numpy as np
 
@@ -18,9 +24,9 @@ from cellmesh.analysis.truth.views import ReaderView
 class GuessIndex:
     def __init__(self, run: Run) -> None:
         self._run, versions = run, run.versions
-        self._adopted_ranks: dict[int, int] = {}  # By write: its first adoption.
+        self._adopted_ranks: defaultdict[int, list[int]] = defaultdict(list)  # By write.
         for rank in list_adopted_ranks(run):
-            self._adopted_ranks.setdefault(int(versions.write_ranks[rank]), rank)
+            self._adopted_ranks[int(versions.write_ranks[rank])].append(rank)
         self._ranks = [
             rank
             for rank in np.flatnonzero(versions.origin_version_ids != NULL).tolist()
@@ -40,28 +46,40 @@ class GuessIndex:
             for held_us in copies["time_us"][is_held].tolist():
                 start_us = max(held_us, int(versions.stored_us[rank]))
                 losses_us = (each for each in disks.loss_times_us[view.reader] if each <= held_us)
-                is_earlier = view.times_us <= start_us
-                is_on_disk = view.times_us >= max(losses_us, default=0)
-                end_us = view.times_us[is_shown & ~is_earlier].min(
+                loss_us = max(losses_us, default=0)
+                end_us = view.times_us[is_shown & (view.times_us > start_us)].min(
                     initial=min(
                         disks.find_next_loss_us(view.reader, held_us + 1),
                         versions.superseded_us[rank],
                     )
                 )
-                shown_ranks = view.ranks[is_shown & is_earlier & is_on_disk].tolist()
-                if start_us < end_us and self._may_withhold(rank, shown_ranks):
+                if start_us < end_us and self._may_withhold(view, rank, loss_us, start_us):
                     periods.append((rank, start_us, int(end_us)))
         return view.fill_periods(periods, versions) if periods else view
 
-    def _may_withhold(self, rank: int, shown_ranks: list[int]) -> bool:
-        versions = self._run.versions
-        write_rank = int(versions.write_ranks[rank])
-        if not shown_ranks:
-            return self._adopted_ranks.get(write_rank, rank + 1) <= rank
+    def _may_withhold(self, view: ReaderView, rank: int, loss_us: int, start_us: int) -> bool:
+        """`loss_us` is the reader's last lost disk before `start_us`, or 0."""
+        run, versions = self._run, self._run.versions
+        owner, write_rank = int(versions.cells[rank]) // KIND_COUNT, int(versions.write_ranks[rank])
+        written_us, stored_us = versions.stored_us[[write_rank, rank]].tolist()
         if versions.session_orders[rank] == versions.session_orders[write_rank]:
             return False  # The owner knows that a write of its present boot is the last.
-        shown_write_rank = int(versions.write_ranks[shown_ranks[-1]])
-        owner, written_us = int(versions.cells[rank]) // KIND_COUNT, versions.stored_us[write_rank]
-        return shown_write_rank != write_rank and not has_inherited_write(
-            self._run, owner, shown_write_rank, int(written_us), before_rank=write_rank
+        is_adopted = any(
+            each <= rank and run.disks.is_inherited(owner, int(versions.stored_us[each]), stored_us)
+            for each in self._adopted_ranks[write_rank]
         )
+        is_shown = (view.cells // KIND_COUNT == owner) & ~versions.is_missing[view.ranks]
+        is_shown &= (view.times_us >= loss_us) & (view.times_us <= start_us)
+        if len(shown_ranks := view.ranks[is_shown & (view.cells == versions.cells[rank])]):
+            shown_write_rank = int(versions.write_ranks[shown_ranks[-1]])
+            if shown_write_rank >= write_rank:
+                return shown_write_rank > write_rank
+            return is_adopted and not has_inherited_write(
+                run, owner, shown_write_rank, written_us, before_rank=write_rank
+            )
+        # A version from the disk of the write has put the reader on the clock of its stamp.
+        earlier_ranks = np.unique(view.ranks[is_shown & (view.times_us < written_us)])
+        earlier_us = versions.stored_us[earlier_ranks].tolist()
+        if any(run.disks.is_inherited(owner, each, written_us) for each in earlier_us):
+            return False
+        return is_adopted or bool((versions.write_ranks[write_rank:rank] > write_rank).any())
