@@ -188,7 +188,8 @@ class Repair:
                     self._offer_record(record, demand, now_us)
         if not self.is_relay:
             return
-        if not origin.is_turn:
+        are_cells_lacked = self._grid.is_small and topic == CELLS_TOPIC and own_bits != bits
+        if not origin.is_turn or are_cells_lacked:  # The next summary reveals a lost answer.
             self.summarizer.note_need(topic, True, now_us)
         if own_bits == bits and origin.is_turn:  # This relay's own filter would be the same.
             self._set_differences(topic, start, end, [], now_us)
