@@ -83,7 +83,7 @@ class FrameDispatcher:
             elif isinstance(item, Update):
                 self._records.receive_update(item, reception, now_us)
             elif isinstance(item, Summary):
-                self._repair.receive_summary(item, reception, now_us)
+                self._repair.receive_summary(item, self._discount_exposure(reception), now_us)
             elif isinstance(item, LivenessSet):
                 self._receive_liveness_set(item, frame, now_us)
             elif isinstance(item, Acknowledgement):
@@ -170,6 +170,12 @@ class FrameDispatcher:
         self._repair.receive_request(item, reception, now_us)
         if self.relay is not None:
             self.relay.queue.note_request(item, frame.origin.sender)
+
+    def _discount_exposure(self, reception: Reception) -> Reception:
+        """On a single path, another relay's frame reaches few of this relay's readers."""
+        if self.relay is None or self.relay.queue.has_parallel_paths():
+            return reception
+        return reception._replace(exposure=reception.exposure * SINGLE_PATH_EXPOSURE)
 
     def _is_local_turn(self, sender: int) -> bool:
         """A radio's turn may reach no repeater. Where those are heard, only theirs are proof."""
@@ -261,9 +267,9 @@ class FrameDispatcher:
             if origin.is_turn and self.relay is None:
                 self._records.offer_record(cell, demand, now_us)
         if self.relay is not None:
-            if not self.relay.queue.has_parallel_paths():
-                exposure *= SINGLE_PATH_EXPOSURE
-            elif self._grid.get_kind(frame.slot) is SlotKind.WINDOW:
+            exposure = self._discount_exposure(reception).exposure
+            is_window = self._grid.get_kind(frame.slot) is SlotKind.WINDOW
+            if is_window and self.relay.queue.has_parallel_paths():
                 self.relay.rows.unechoed_addresses.add(origin.sender)
             self.relay.rows.note_rows(rows, new_rows, exposure, now_us, origin.sender)
 
