@@ -73,6 +73,7 @@ OVERDUE_SHARE = 0.15  # Of any turn: the most that overdue evidence takes ahead 
 MAIL_ANSWER_SHARE = 0.8
 CELL_ANSWER_SHARE = 0.35
 REQUEST_SHARE = 0.4
+EARLY_REQUEST_SHARE = 0.25  # In a small mesh, ahead of the answers, which may fill every turn.
 # Among many relays, answers that displace rows spend a budget. A heal fits into its capacity, and a
 # stream of new radios, each of which lacks all earlier mail, gets only its rate.
 ANSWER_RATE_SHARE = 0.22  # Of each turn.
@@ -358,6 +359,10 @@ class Relay:
         classes = [(mail, MAIL_ANSWER_SHARE), (cells, CELL_ANSWER_SHARE)]
         if rng.random() < CELL_ANSWER_SHARE:
             classes.reverse()
+        if mail and self._grid.is_small and not self.is_leaf:  # A call or a cell may be missing.
+            repair.summarizer.add_summaries(body, [CELLS_TOPIC], 1, 1, now_us)
+            reserved_bits = int(body.free_bits * (1 - EARLY_REQUEST_SHARE))
+            repair.add_requests(body, reserved_bits, now_us, is_mail_only=True)
         if are_answers_first:
             self._add_answers(body, classes, due_bits)
         repair.add_requests(
@@ -365,8 +370,6 @@ class Relay:
         )
         repair.summarizer.add_splits(body, int(body.free_bits * (1 - REQUEST_SHARE)))
         if are_answers_first and (self.is_leaf or any(item.demand > 0 for item in mail[1:])):
-            if self._grid.is_small and not self.is_leaf:  # A call or a roster change may wait.
-                repair.summarizer.add_summaries(body, [CELLS_TOPIC], 1, 1, now_us)
             return
         summary_count, min_score = (IDLE_SUMMARY_COUNT, 0.25) if is_idle else (1, 1.0)
         if self.queue.has_parallel_paths() and not is_idle:

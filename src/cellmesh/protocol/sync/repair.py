@@ -508,7 +508,7 @@ class Repair:
                     break
                 # Among few relays windows are mostly idle, and one holds a filter of 70 records.
                 needs_window = is_mail and self._offers.relay_count < MAX_SPARSE_COUNT
-            for each in differences[:count] if is_mail and not self.is_relay else ():
+            for each in differences[:count] if is_mail and (topic < 0 or not self.is_relay) else ():
                 if each.request_count + 1 < MAX_REQUEST_COUNT:
                     repeats.append(each._replace(request_count=each.request_count + 1))
             del differences[:count]
