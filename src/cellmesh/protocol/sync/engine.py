@@ -279,13 +279,17 @@ class Gossip:
         )
         is_dense = len(margins_db) > MAX_SPARSE_COUNT
         self.uplink.reporter.has_many_repeaters = self._liveness.has_many_repeaters = is_dense
-        self._peers.is_enabled = is_dense and not self._backbone.is_relay
         self._offers.expire_records(now_us)
         # A radio that was cut off relays until it has a route, but needs no other node's mail.
         backbone = self._backbone
-        is_leaf = is_dense and not (context.is_repeater or backbone.has_dependent_radio(now_us))
+        repair = self._repair
+        repair.note_repeater_count(len(margins_db), now_us)
+        is_leaf = repair.absences.is_dense and not (
+            context.is_repeater or backbone.has_dependent_radio(now_us)
+        )
         is_quiet = not is_dense and backbone.is_leaf(now_us)
-        self._repair.set_role(backbone.is_relay and not (is_leaf or is_quiet), now_us)
+        repair.set_role(backbone.is_relay and not (is_leaf or is_quiet), now_us)
+        self._peers.is_enabled = repair.absences.is_dense and not repair.is_relay
         if not self._backbone.is_relay:
             self.relay, self._window.are_turns_lost = None, False
         elif self.relay is None:
@@ -362,13 +366,14 @@ class Gossip:
             slot_count = CALL_REPORT_COUNT if grid.get_kind(slot) is SlotKind.REPORT else 1
             frame = self._build_call(slot, slot_count, now_us)
         elif activity is Activity.PEER_FRAME:
-            frame = self._framer.create_frame(slot, False, slot_count := grid.report_count + 1)
+            window = grid.find_slot(SlotKind.WINDOW, slot)
+            frame = self._framer.create_frame(slot, False, slot_count := window - slot + 1)
             is_free = min(self._slots.values(), default=0) >= slot + slot_count
-            is_free &= not self._is_window_reserved(slot + grid.report_count, now_us)
+            is_free &= not self._is_window_reserved(window, now_us)
             if not (
                 is_free
                 and self._budget.has_reserve(now_us)
-                and self._peers.fill_frame(frame.body, now_us)
+                and self._peers.fill_frame(frame.body, slot, now_us)
             ):
                 return
         elif activity is Activity.WINDOW:
