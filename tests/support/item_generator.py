@@ -111,6 +111,22 @@ class ItemGenerator:
         checks = self._draw_tuple(lambda: self._rng.getrandbits(frames.SENDER_CHECK_BITS), 0, 24)
         return frames.TurnUsage(claims, checks, bool(self._rng.getrandbits(1)))
 
+    def _draw_link_checks(self):
+        checks = self._draw_tuple(lambda: self._rng.getrandbits(frames.SENDER_CHECK_BITS), 0, 60)
+        return frames.LinkChecks(checks)
+
+    def _draw_weak_reader_marker(self):
+        return frames.WeakReaderMarker()
+
+    def _draw_turn_report(self):
+        ages = {1 + each for each in self._draw_tuple(self._draw_integer)}
+        phase = self._rng.choice(list(frames.Phase))
+        is_late = phase is frames.Phase.DOWN and self._rng.random() < 0.5
+        tree_fields = self._draw_integer(), self._rng.random() < 0.5
+        return frames.TurnReport(
+            self._draw_integer(), tuple(sorted(ages)), phase, is_late, *tree_fields
+        )
+
     def _draw_congestion(self):
         return frames.Congestion()
 
@@ -132,6 +148,8 @@ class ItemGenerator:
         match kind:
             case records.POSITION | records.SITE:
                 return tuple(self._draw_integer(MAX_COORDINATE) * rng.choice((1, -1)) for _ in "xy")
+            case records.LINKS:
+                return bytes(self._draw_tuple(lambda: rng.randint(0, records.LOST_LEVEL), 0, 60))
             case records.TELEMETRY:
                 temperature_c = rng.randint(MIN_TEMPERATURE_C, MAX_TEMPERATURE_C)
                 return pack_telemetry(self._draw_integer(100), temperature_c)

@@ -22,9 +22,11 @@ from cellmesh.protocol.core.records import (
     Receipt,
     Record,
     is_end,
+    is_links,
     is_urgent,
 )
 from cellmesh.protocol.core.roster import MAX_SWITCH_DELAY_US
+from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.acknowledgements import PendingAcknowledgements
 from cellmesh.protocol.sync.bulletins import BulletinBudget, is_bulletin, is_signed, list_offsets
@@ -39,11 +41,12 @@ from cellmesh.protocol.sync.queue import (
     QueuedItem,
     sort_messages,
 )
-from cellmesh.protocol.sync.record_spread import create_spread
+from cellmesh.protocol.sync.record_spread import create_repeater_spread, create_spread
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS, RowSelector, count_row_bits
 from cellmesh.protocol.sync.summaries import RECENT_AGE_US
 from cellmesh.protocol.sync.urgency import list_predecessors
+from cellmesh.protocol.sync.weak_readers import WeakReaders
 from cellmesh.protocol.values import PLACE_KINDS
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
@@ -90,6 +93,9 @@ OWN_RECORD_COUNT = 8  # So many of this node's unacknowledged records are queued
 
 
 class Relay:
+    queue_type = GossipQueue
+    own_retry_laps = 1
+
     def __init__(
         self,
         context: NodeContext,
@@ -117,11 +123,12 @@ class Relay:
         self._bulletin_budget = BulletinBudget(self._turn_bits)
         self._relay_count = 0  # The others that this one hears.
         self._unsent_message_count = 0  # Those that the last turn left.
-        self.queue = GossipQueue(context.address, grid)
+        self.queue = self.queue_type(context.address, grid)
         self.is_leaf = False  # Then the repeaters reach all its readers, and it does no repair.
         self.acknowledgements = PendingAcknowledgements(state.store)
         self.grants = WindowGrants(grid)
         self.coverage = Coverage(context, grid, state.store)
+        self.weak_readers = WeakReaders(grid)
         self.rows = RowSelector(context, grid, state, self.coverage)
 
     @property
@@ -161,6 +168,11 @@ class Relay:
                 self._repair.summarizer.note_need(topic, False, now_us)
         for topic in (CELLS_TOPIC, ALL_TOPIC) if is_returned else ():
             self._repair.summarizer.note_need(topic, False, now_us)
+
+    def note_weak_reader(self, sender: int, now_us: int) -> None:
+        if (member := self._state.directory.get_member(sender)) is not None:
+            topics = map_recipient_names(self._context.network, member)
+            self.weak_readers.note_marker(sender, topics, now_us)
 
     def note_heard_turn(self, frame: Frame, exposure: float) -> None:
         if self.queue.has_parallel_paths():
@@ -227,7 +239,10 @@ class Relay:
         item = queue.push_record(record, limit, created_us, now_us, has_priority)
         is_estimated = self.coverage.zones and limit > OLD_EXPOSURE and not has_priority
         if is_estimated and not isinstance(record, Cell):
-            item.spread = create_spread(self._context, store, self.coverage, record)
+            weak_readers = self.weak_readers.list_addresses(now_us)
+            item.spread = create_spread(self._context, store, self.coverage, record, weak_readers)
+        elif is_estimated and self.coverage.is_measured and is_links(record):
+            item.spread = create_repeater_spread(self.coverage)
 
     def offer_record(self, record: Record, demand: float, now_us: int) -> None:
         if (
@@ -245,7 +260,10 @@ class Relay:
         queued_us, self._own_queued_us = self._own_queued_us, {}
         for key, record in list(self._state.unacknowledged.items())[:OWN_RECORD_COUNT]:
             self._own_queued_us[key] = queued_us.get(key, now_us)
-            if now_us > self._own_queued_us[key] + self._grid.turn_interval_us:
+            if (
+                now_us
+                > self._own_queued_us[key] + self.own_retry_laps * self._grid.turn_interval_us
+            ):
                 self._own_queued_us[key] = now_us
                 self.queue.request_record(record, 1, now_us)
 
@@ -470,28 +488,19 @@ class Relay:
     def _add_headers(
         self, body: FrameBody, message: Message, purpose: Purpose | None, reserved_bits: int
     ) -> None:
-        """A channel's readers wait to learn that the direct messages before it are for others."""
-        if message.body is None or is_direct(message.recipient):
-            return
         if not (purpose or self.queue.has_parallel_paths()):
             return
-        ring, rng = self._state.store.rings[message.owner], self._context.rng
-        link = next(iter(message.links), None)
-        for _ in range(MAX_HEADER_COUNT):
+        rng = self._context.rng
+        for header in list_linked_headers(self._state.store, message):
             # A reader hears a pushed message several times, and mostly lacks only the last header.
             if not (purpose or message.is_urgent) and rng.random() > PUSHED_HEADER_SHARE:
                 return
-            if link not in ring or ring[link].recipient == message.recipient:
-                return
-            header = ring[link]._replace(body=None)
             is_present = any(
                 isinstance(each, Update) and each.content[:3] == header.key for each in body.items
             )
             update = create_update(self._state, header)
             if is_present or not body.add_item(update, purpose, reserved_bits):
                 return
-            previous = (header.session_id, header.number - 1)
-            link = previous if header.skip_count else next(iter(header.links), None)
 
     def _attach_identity(self, body: FrameBody, update: Update) -> tuple[Update, ...]:
         """A reader shows an urgent message at once, under a placeholder if it lacks the name."""
@@ -534,6 +543,21 @@ class Relay:
             ):
                 item.offset = (fragment.offset + len(fragment.data)) % fragment.size_bytes
                 self.queue.note_send(item, len(fragment.data) / fragment.size_bytes)
+
+
+def list_linked_headers(store: RecordStore, message: Message) -> list[Message]:
+    """A channel's readers wait to learn that the messages before it are for others."""
+    if message.body is None or is_direct(message.recipient):
+        return []
+    ring, link = store.rings[message.owner], next(iter(message.links), None)
+    headers: list[Message] = []
+    while link in ring and ring[link].recipient != message.recipient:
+        headers.append(header := ring[link]._replace(body=None))
+        previous = (header.session_id, header.number - 1)
+        link = previous if header.skip_count else next(iter(header.links), None)
+        if len(headers) == MAX_HEADER_COUNT:
+            break
+    return headers
 
 
 def create_update(state: NodeState, record: Record) -> Update:

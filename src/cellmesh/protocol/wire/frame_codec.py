@@ -2,6 +2,7 @@
 
 from collections import Counter
 from functools import lru_cache
+from itertools import accumulate, pairwise
 
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US
 from cellmesh.protocol.core.gaps import MissingMessages
@@ -31,14 +32,18 @@ from cellmesh.protocol.wire.frames import (
     FrameOrigin,
     Item,
     JointConfirmations,
+    LinkChecks,
     LivenessSet,
     PeerMarker,
+    Phase,
     Reservation,
     Route,
     Rows,
     Summary,
+    TurnReport,
     TurnUsage,
     Update,
+    WeakReaderMarker,
 )
 from cellmesh.protocol.wire.record_codec import RecordContext, read_record, write_record
 from cellmesh.protocol.wire.repair_codec import (
@@ -77,11 +82,16 @@ PURPOSES: dict[type, Purpose] = {
     CallMarker: Purpose.MESSAGES,
     JointConfirmations: Purpose.MESSAGES,
     CountedSummary: Purpose.SUMMARIES,
+    LinkChecks: Purpose.SCHEDULING,
+    WeakReaderMarker: Purpose.SCHEDULING,
+    TurnReport: Purpose.SCHEDULING,
 }
 ITEM_TYPES = tuple(PURPOSES)
 AGE_UNIT_US = 4 * SECOND_US  # Times are rounded down to multiples, so hops add no further error.
 TYPICAL_TX_POWER_DBM = 22
 FRAGMENT_SIZE_ORDER = 6
+TURN_AGE_ORDER = 5
+PHASE_BITS = 2
 MAX_RECORD_SIZE_BYTES = 8192  # The longest is a walk-in's identity with its channels.
 NO_FRAME = RecordContext(sender=-1, session_id=-1, time_ms=0, previous=None)
 
@@ -170,15 +180,23 @@ def _read_route(reader: BitReader, origin: FrameOrigin) -> Route:
     )
 
 
+def _write_checks(writer: BitWriter, checks: tuple[int, ...]) -> None:
+    writer.write_unsigned(len(checks), 3)
+    for check in checks:
+        writer.write_bits(check, SENDER_CHECK_BITS)
+
+
+def _read_checks(reader: BitReader) -> tuple[int, ...]:
+    return tuple(reader.read_bits(SENDER_CHECK_BITS) for _ in range(reader.read_unsigned(3)))
+
+
 def _write_turn_usage(writer: BitWriter, usage: TurnUsage) -> None:
     writer.write_unsigned(len(usage.claims) - 1, 2)
     for index, (address, colour) in enumerate(usage.claims):
         if index:
             writer.write_unsigned(address, 5)
         writer.write_unsigned(colour, 3)
-    writer.write_unsigned(len(usage.sender_checks), 3)
-    for check in usage.sender_checks:
-        writer.write_bits(check, SENDER_CHECK_BITS)
+    _write_checks(writer, usage.sender_checks)
     writer.write_flag(usage.is_resigning)
 
 
@@ -190,8 +208,26 @@ def _read_turn_usage(reader: BitReader, origin: FrameOrigin) -> TurnUsage:
         )
         for index in range(reader.read_unsigned(2) + 1)
     )
-    checks = tuple(reader.read_bits(SENDER_CHECK_BITS) for _ in range(reader.read_unsigned(3)))
-    return TurnUsage(claims, checks, reader.read_flag())
+    return TurnUsage(claims, _read_checks(reader), reader.read_flag())
+
+
+def _write_turn_report(writer: BitWriter, report: TurnReport) -> None:
+    writer.write_bits(report.phase + report.is_late, PHASE_BITS)
+    writer.write_unsigned(report.height, 2)
+    writer.write_flag(report.has_branches)
+    writer.write_unsigned(report.previous_age, TURN_AGE_ORDER)
+    writer.write_unsigned(len(report.heard_ages), 1)
+    for newer_age, age in pairwise((0, *report.heard_ages)):
+        writer.write_unsigned(age - newer_age - 1, TURN_AGE_ORDER)
+
+
+def _read_turn_report(reader: BitReader) -> TurnReport:
+    code, height = reader.read_bits(PHASE_BITS), reader.read_unsigned(2)
+    has_branches = reader.read_flag()
+    previous_age, count = reader.read_unsigned(TURN_AGE_ORDER), reader.read_unsigned(1)
+    ages = tuple(accumulate(reader.read_unsigned(TURN_AGE_ORDER) + 1 for _ in range(count)))
+    phase, is_late = Phase(min(code, Phase.DOWN)), code > Phase.DOWN
+    return TurnReport(previous_age, ages, phase, is_late, height, has_branches)
 
 
 @share_results(64)
@@ -212,7 +248,7 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
             items.append(Reservation(address))
         elif item_type is PeerMarker:
             items.append(PeerMarker(reader.read_bits(ADDRESS_BITS) if reader.read_flag() else None))
-        elif item_type in (Congestion, CallMarker):
+        elif item_type in (Congestion, CallMarker, WeakReaderMarker):
             items.append(item_type())
         elif item_type is Confirmations:
             items.append(read_confirmations(reader, origin))
@@ -222,12 +258,16 @@ def decode_items(network: Network, origin: FrameOrigin, body: bytes) -> tuple[It
             items.append(read_summary(reader, origin, item_type is CountedSummary))
         elif item_type is Filter:
             items.append(read_filter(reader, origin))
+        elif item_type is LinkChecks:
+            items.append(LinkChecks(_read_checks(reader)))
         elif item_type is MissingMessages:
             items.append(read_request(reader))
         elif item_type is LivenessSet:
             items.append(read_liveness_set(reader, origin))
         elif item_type is Route:
             items.append(_read_route(reader, origin))
+        elif item_type is TurnReport:
+            items.append(_read_turn_report(reader))
         elif item_type is TurnUsage:
             items.append(_read_turn_usage(reader, origin))
         else:
@@ -303,6 +343,10 @@ class FrameBody:
                 write_liveness_set(writer, item, origin)
             case Route():
                 _write_route(writer, item, origin)
+            case LinkChecks():
+                _write_checks(writer, item.checks)
+            case TurnReport():
+                _write_turn_report(writer, item)
             case TurnUsage():
                 _write_turn_usage(writer, item)
         return writer, item_type, telemetry_bits
