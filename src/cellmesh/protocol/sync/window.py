@@ -72,7 +72,9 @@ class Window:
 
     def has_backlog(self, now_us: int) -> bool:
         """Return whether many records wait although a relay hears this radio."""
-        record_count = len(self._state.unacknowledged) + len(self._offers.list_due_records(now_us))
+        record_count = len(self._state.unacknowledged)
+        if not self._grid.is_small:  # There, the windows carry as many offers as a turn would.
+            record_count += len(self._offers.list_due_records(now_us))
         return record_count >= BACKLOG_RECORD_COUNT and now_us < self._echoed_us + self._settle_us
 
     def are_windows_idle(self, now_us: int) -> bool:
