@@ -1,6 +1,7 @@
 """A token bucket of airtime, which keeps a node within its duty cycle in every hour."""
 
 import math
+from collections import deque
 from enum import Enum
 
 from cellmesh.protocol.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
@@ -21,7 +22,8 @@ BALANCE_KEY = "airtime"
 class Priority(Enum):
     """The share of the bucket's range that a limited node's frame must leave."""
 
-    CALL = 0  # A call for help, and evidence.
+    CALL = None  # A call for help may also use the reserve for the notice of a shutdown.
+    EVIDENCE = 0
     LOCAL = 0.1  # Mail, at a node that takes part in no sweep of repeaters.
     TRANSIT = 0.25  # Mail, in a turn that is sent anyway or is overdue.
     CELL = 0.35  # Other cells, in such a turn.
@@ -71,14 +73,18 @@ class AirtimeBudget:
         if context.radio.max_duty_cycle < 1:  # A legal limit also holds across a lost disk.
             self._balance_us = 0
         self._updated_us = 0
+        # Under a binding limit: the start and airtime of each frame of the last hour, and the boot.
+        self._frames = deque([(0, 0)] * grid.are_turns_limited)
+        self._has_history = grid.are_turns_limited
         self._initial_us = self._balance_us
         self._frame_balance_us = grid.airtimes_us[SlotKind.TURN] + self.notice_reserve_us
         spare_us = max(0, self._capacity_us - self._frame_balance_us)
         max_jitter_us = min(grid.airtimes_us[SlotKind.TURN] // 2, spare_us // 6)
         self._max_jitter_us = max_jitter_us if grid.are_turns_limited else 0
         self._range_us = min(spare_us, MAX_RANGE_TURNS * grid.airtimes_us[SlotKind.TURN])
-        self.saved_us = 0  # For a long frame, from all priorities but `CALL`.
-        self.is_ending = False  # Then the reserve for the notice is available.
+        self.saved_us = 0  # For a long frame, from all but calls and evidence,
+        self.is_saving_first = False  # and with this from those too.
+        self.is_ending = False  # Then no reserve is kept.
         self.turn_jitter_us = 0  # The airtime that a relay saves in addition before its next turn.
         # Then the record has no margin for unsynced frames, so the next frame needs a sync.
         self.is_record_exact = (
@@ -96,13 +102,17 @@ class AirtimeBudget:
             self.turn_jitter_us = round(self._context.rng.random() * self._max_jitter_us)
 
     def get_balance_us(self, now_us: int) -> float:
-        return min(self._capacity_us, self._balance_us + (now_us - self._updated_us) * self._rate)
+        if self._frames and sum(self._frames[0]) < now_us - HOUR_US:
+            self._forget_frames(now_us - HOUR_US)
+        return self._accrue_balance_us(now_us)
 
     def get_available_us(self, priority: Priority, now_us: int) -> int:
-        reserve_us = 0 if self.is_ending else self.notice_reserve_us
-        if priority is not Priority.CALL:
-            reserve_us += max(round(priority.value * self._range_us), self.saved_us)
-        return int(self.get_balance_us(now_us) - reserve_us)
+        reserve_us = self.saved_us * (self.is_saving_first or bool(priority.value))
+        if priority.value is not None:
+            reserve_us = max(reserve_us, round(priority.value * self._range_us))
+        if reserve_us or priority is not Priority.CALL:
+            reserve_us += self.notice_reserve_us
+        return int(self.get_balance_us(now_us) - reserve_us * (not self.is_ending))
 
     def can_afford(self, airtime_us: int, priority: Priority, now_us: int) -> bool:
         return airtime_us <= self.get_available_us(priority, now_us)
@@ -126,4 +136,21 @@ class AirtimeBudget:
     def spend_airtime(self, now_us: int, airtime_us: int) -> None:
         self.is_record_exact = False
         self._balance_us, self._updated_us = self.get_balance_us(now_us) - airtime_us, now_us
+        if self._has_history:
+            self._frames.append((now_us, airtime_us))
         self._context.defer_record(BALANCE_KEY, max(0, int(self._balance_us) - self._unsynced_us))
+
+    def _accrue_balance_us(self, now_us: int) -> float:
+        return min(self._capacity_us, self._balance_us + (now_us - self._updated_us) * self._rate)
+
+    def _forget_frames(self, before_us: int) -> None:
+        """Replay the later frames from a full bucket, since no hour includes both them and those.
+
+        A node that stays busy then sends nearly its whole allowance, not only the accrued part.
+        """
+        while self._frames and sum(self._frames[0]) < before_us:
+            self._frames.popleft()
+        self._balance_us, self._updated_us = self._capacity_us, before_us - HOUR_US
+        for start_us, airtime_us in self._frames:
+            self._balance_us = self._accrue_balance_us(start_us) - airtime_us
+            self._updated_us = start_us
