@@ -35,6 +35,7 @@ USUAL_LOAD = 0.2
 LOAD_EXPOSURE = 5.0  # For each further share,
 MAX_LOAD_EXPOSURE = 1.0  # up to this.
 LOAD_SMOOTHING = 0.2
+MAX_SHORT_QUEUE_COUNT = 8  # Of one owner's old records. On a single path, more yield to all others.
 FRESH_ROUNDS = 20  # A pushed record that is younger than this goes before the answers.
 
 
@@ -270,7 +271,8 @@ class GossipQueue:
             )
         )
         if not self.has_parallel_paths():
-            other_items = _interleave_owners(other_items)
+            counts = Counter(item.record.owner for item in other_items)
+            other_items.sort(key=lambda item: counts[item.record.owner] > MAX_SHORT_QUEUE_COUNT)
         other_items.sort(key=lambda item: (item.is_repeat, self._get_priority(item.record, now_us)))
         return sort_messages(_interleave_owners(fresh_items)), sort_messages(other_items)
 

@@ -77,7 +77,6 @@ MAIL_ANSWER_SHARE = 0.8
 CELL_ANSWER_SHARE = 0.35
 REQUEST_SHARE = 0.4
 EARLY_SUMMARY_SCORE = 3  # Of the cells in a backlog. At 1, nearly every turn has their summary.
-EARLY_REQUEST_SHARE = 0.25  # In a small mesh, ahead of the answers, which may fill every turn.
 # Among many relays, answers that displace rows spend a budget. A heal fits into its capacity, and a
 # stream of new radios, each of which lacks all earlier mail, gets only its rate.
 ANSWER_RATE_SHARE = 0.22  # Of each turn.
@@ -380,8 +379,6 @@ class Relay:
             classes.reverse()
         if mail and self._grid.is_small and not self.is_leaf:  # A call or a cell may be missing.
             repair.summarizer.add_summaries(body, [CELLS_TOPIC], 1, EARLY_SUMMARY_SCORE, now_us)
-            reserved_bits = int(body.free_bits * (1 - EARLY_REQUEST_SHARE))
-            repair.add_requests(body, reserved_bits, now_us, is_mail_only=True)
         if are_answers_first:
             self._add_answers(body, classes, due_bits)
         repair.add_requests(
