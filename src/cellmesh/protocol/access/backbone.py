@@ -157,6 +157,18 @@ class Backbone:
             and not self.has_child(now_us, lap_count)
         )
 
+    def is_provisional(self) -> bool:
+        """Return whether this radio shares the colours of a small mesh with its parent, a repeater.
+
+        Most of its children only miss that repeater while it restarts or is jammed.
+        """
+        return (
+            self._grid.is_small
+            and not self._context.is_repeater
+            and self.route is not None
+            and self.route.parent in self._grid.initial_colours
+        )
+
     def renew_lease(self, now_us: int) -> None:
         """Relay for a backlog. It needs no time to find another parent, so the lease is short."""
         elapsed_us = (LEASE_LAPS - BACKLOG_LEASE_LAPS) * self._grid.turn_interval_us
@@ -177,9 +189,11 @@ class Backbone:
         if route.root_tick > self._root_ticks.get(route.root_rank, (-1, 0))[0]:
             self._root_ticks[route.root_rank] = (route.root_tick, now_us)
         if route.parent == self._context.address:
-            self._recruited_us = now_us
+            elapsed_laps = (LEASE_LAPS - BACKLOG_LEASE_LAPS) * self.is_provisional()
+            named_us = now_us - elapsed_laps * self._grid.turn_interval_us
+            self._recruited_us = max(self._recruited_us, named_us)
             if route.cost:
-                self._child_us = now_us
+                self._child_us = max(self._child_us, named_us)
             if sender not in self._grid.repeaters:
                 self._named_us = now_us
             return not self.is_relay

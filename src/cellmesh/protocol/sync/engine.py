@@ -628,6 +628,8 @@ class Gossip:
             self._window.backoff.note_grant(slot, False)
         # Among many relays, a colour that seems free is one whose senders collide here.
         may_borrow = relay.has_backlog() and not relay.queue.has_parallel_paths()
+        if backbone.is_provisional():  # It would collide with the repeaters, which reach more.
+            may_borrow &= self._window.count_own_messages() >= BACKLOG_RECORD_COUNT // 2
         may_borrow &= not (turns.is_settling() and self._context.is_repeater)
         self._free_colours = turns.list_free_colours(now_us) if may_borrow else []
         return frame
