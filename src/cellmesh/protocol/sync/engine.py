@@ -315,7 +315,7 @@ class Gossip:
                 relay.offer_record(record, 1, now_us)
             self._offers.clear_records()
         if self.relay is not None:
-            self.relay.is_leaf = is_quiet
+            self.relay.is_leaf, self.relay.is_provisional = is_quiet, backbone.is_provisional()
         self._records.relay = self._dispatcher.relay = self.relay
 
     def _draw_lease(self, now_us: int) -> bool:

@@ -71,7 +71,7 @@ class RecordReceiver:
             relay.acknowledgements.add_exposure(record, exposure * is_whole)
             # A relay repeats only its own records until they are acknowledged.
             is_awaited = not origin.is_turn or self._is_author(origin.sender, record)
-            if is_awaited and not relay.is_busy_leaf and self._is_covered(record, origin.sender):
+            if is_awaited and not relay.is_busy and self._is_covered(record, origin.sender):
                 relay.acknowledgements.add_record(record, demand)
                 if is_new or origin.sender == record.owner:
                     self._repair.custody.add_record(record)

@@ -89,6 +89,7 @@ MAX_WHOLE_SHARE = 0.45  # Of a turn. A longer record may be sent in fragments.
 RECENT_SUMMARY_SHARE = 0.5  # Of the turns, where readers hear many repeaters.
 IDLE_SUMMARY_COUNT = 4
 PARALLEL_SUMMARY_SCORE = 16  # Among many relays, a summary of this score goes in every turn.
+OWN_FIRST_SHARE = 0.75  # Of a busy relay's turns. The others keep its children's records moving.
 OWN_RECORD_COUNT = 8  # So many of this node's unacknowledged records are queued at a time.
 
 
@@ -125,6 +126,7 @@ class Relay:
         self._unsent_message_count = 0  # Those that the last turn left.
         self.queue = self.queue_type(context.address, grid)
         self.is_leaf = False  # Then the repeaters reach all its readers, and it does no repair.
+        self.is_provisional = False  # See `Backbone.is_provisional`.
         self.acknowledgements = PendingAcknowledgements(state.store)
         self.grants = WindowGrants(grid)
         self.coverage = Coverage(context, grid, state.store)
@@ -132,9 +134,11 @@ class Relay:
         self.rows = RowSelector(context, grid, state, self.coverage)
 
     @property
-    def is_busy_leaf(self) -> bool:
-        """It takes turns for its own backlog, and leaves all other records to the repeaters."""
-        return self.is_leaf and len(self._state.unacknowledged) >= OWN_RECORD_COUNT
+    def is_busy(self) -> bool:
+        """It takes turns for its own backlog, and leaves the acknowledgements to the repeaters."""
+        return (self.is_leaf or self.is_provisional) and len(
+            self._state.unacknowledged
+        ) >= OWN_RECORD_COUNT
 
     def has_backlog(self) -> bool:
         """A repeater's radios also wait for the messages that all its peers already hold."""
@@ -203,8 +207,10 @@ class Relay:
         store, queue = self._state.store, self.queue
         if not (topics := list_topics(record)):
             return
-        if self.is_busy_leaf and not (
-            record.key in self._state.unacknowledged or is_urgent(record)
+        if (
+            self.is_leaf
+            and self.is_busy
+            and not (record.key in self._state.unacknowledged or is_urgent(record))
         ):
             return
         created_us = now_us if isinstance(record, Receipt) else store.get_created_us(record)
@@ -319,6 +325,8 @@ class Relay:
         fresh_items = fresh_items[: len(fresh_items) - len(repeats)]
         # No other node can supply this relay's own backlog.
         fresh_items += [item for item in answers if item.record.key in self._state.unacknowledged]
+        if self.is_busy and self._context.rng.random() < OWN_FIRST_SHARE:
+            fresh_items.sort(key=lambda item: item.record.key not in self._state.unacknowledged)
         fresh_items = sort_messages(fresh_items)  # A later one would only make its readers request.
         answers = [item for item in answers if item.record.key not in self._state.unacknowledged]
         sizes_bits = self._list_message_sizes(body, fresh_items + answers)
