@@ -10,6 +10,7 @@ from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import REVOCATION, ROSTER
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.sync.announcements import ANSWER_RESERVE_TURNS
+from cellmesh.protocol.wire.envelope import open_frame
 from cellmesh.scenario.model import Link, Node, NodeKind, RadioConfig, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
@@ -21,7 +22,7 @@ from tests.field_faults.test_roster import (
     view_roster,
     wait_for_text,
 )
-from tests.support.open_bugs import finish_without_violation
+from tests.support.open_bugs import finish_without_violation, measure_wait_s
 
 LINK_LOSS_DB = 125
 # A group that rejoins later reports running radios gone.
@@ -132,6 +133,62 @@ def test_node_that_learns_a_revocation_announces_its_own_despite_a_spent_budget(
         mesh._read_monotonic_us("ben")
     )
     mesh.wait_until(lambda: has_revocation(mesh, ["ana"], "cho"), 300)
+
+
+def measure_rejoin_delay_s(seed):
+    """Two repeaters meet after the key change, on a link that loses 70% of the frames."""
+    names, revoked = ["ana", "ridge-near", "ridge-far", "ben"], ["lost-1", "lost-2"]
+    mesh = start_linked_mesh(names + revoked, pairwise(names), seed=seed)
+    mesh.advance(100)
+    mesh.apply_action("crash", revoked)
+    mesh.apply_action("partition", names[2:])
+    for name in revoked:
+        change_roster(mesh, "revoke", name)
+    mesh.advance(400)
+    mesh.apply_action("heal")
+    mesh.apply_action("loss", value=0.7)
+    delay_s = measure_wait_s(
+        mesh, lambda: has_revocation(mesh, ["ridge-far"], revoked[-1]), REJOIN_TIMEOUT_S, 5
+    )
+    assert not any(mesh.get_owner("ridge-far", name).is_revoked for name in names)
+    return delay_s
+
+
+@pytest.mark.slow
+def test_late_revocation_crosses_a_lossy_link_before_radios_are_reported_gone():
+    assert None not in [measure_rejoin_delay_s(seed) for seed in range(1, 25)]
+
+
+def count_announcements(mesh, senders, duration_s):
+    frames, key = mesh.capture_frames(), mesh.get_node("ana")._gossip._framer.keys.announcement_key
+    mesh.advance(duration_s)
+    indexes = set(map(mesh.get_index, senders))
+    return sum(each.sender in indexes and bool(open_frame(key, each.payload, 0)) for each in frames)
+
+
+def test_member_that_hears_no_announcement_gets_more_of_them_only_for_a_gone_timeout(start_mesh):
+    mesh = start_mesh(duration_s=4000)
+    mesh.apply_action("crash", ["cho"])
+    ignore_revocations(mesh, "ben")
+    change_roster(mesh, "revoke", "cho")
+    mesh.advance(600)  # Beyond the switch and the burst.
+    early_count = count_announcements(mesh, ["ridge", "ana"], 600)
+    mesh.advance(600)
+    assert early_count > 2 * count_announcements(mesh, ["ridge", "ana"], 600) > 0
+
+
+def test_radios_with_two_revocations_in_force_share_one_budget_for_their_answers(start_mesh):
+    radios = ["ana", "ben", *(f"crew-{index}" for index in range(6))]
+    mesh = start_mesh((*radios, "cho", "dev"), duration_s=4000)
+    ignore_revocations(mesh, "cho")
+    mesh.apply_action("crash", ["dev"])
+    mesh.apply_action("partition", ["ben"])
+    change_roster(mesh, "revoke", "cho")
+    change_roster(mesh, "revoke", "dev", writer="ben")
+    mesh.apply_action("heal")
+    mesh.advance(1200)
+    assert len(mesh.get_node("ana")._state.roster.key_periods[-1].revocations) == 2
+    assert 0 < count_announcements(mesh, radios, 1200) < 100  # With a budget each, about 150.
 
 
 class RosterLagError(AssertionError):

@@ -1,7 +1,6 @@
 """Expected failures in which records stall. journal/open-message-bugs.md has the causes."""
 
 from collections import Counter
-from itertools import pairwise
 
 import pytest
 
@@ -11,41 +10,9 @@ from cellmesh.simulation.stepping import Simulation
 from cellmesh.soak.findings import TIMING_KINDS
 from cellmesh.soak.search import CaseKey, evaluate_case
 from tests.field_faults.test_cases import CASES_DIRECTORY
-from tests.field_faults.test_key_changes import (
-    REJOIN_TIMEOUT_S,
-    has_revocation,
-    start_linked_mesh,
-)
-from tests.field_faults.test_roster import change_roster
-from tests.support.open_bugs import check_limit, expect_miss, measure_wait_s
+from tests.support.open_bugs import check_limit, expect_miss
 
 pytestmark = [pytest.mark.slow, expect_miss("journal/open-message-bugs.md")]
-
-MAX_REJOIN_DELAY_S = 3600
-
-
-def measure_rejoin_delay_s(seed):
-    """Two repeaters meet after the key change, on a link that loses 70% of the frames."""
-    names, revoked = ["ana", "ridge-near", "ridge-far", "ben"], ["lost-1", "lost-2"]
-    mesh = start_linked_mesh(names + revoked, pairwise(names), seed=seed)
-    mesh.advance(100)
-    mesh.apply_action("crash", revoked)
-    mesh.apply_action("partition", names[2:])
-    for name in revoked:
-        change_roster(mesh, "revoke", name)
-    mesh.advance(400)
-    mesh.apply_action("heal")
-    mesh.apply_action("loss", value=0.7)
-    delay_s = measure_wait_s(
-        mesh, lambda: has_revocation(mesh, ["ridge-far"], revoked[-1]), MAX_REJOIN_DELAY_S, 5
-    )
-    assert not any(mesh.get_owner("ridge-far", name).is_revoked for name in names)
-    return delay_s
-
-
-def test_late_revocation_crosses_a_lossy_link_before_radios_are_reported_gone():
-    delays_s = [measure_rejoin_delay_s(seed) for seed in range(1, 25)]
-    check_limit(delays_s, REJOIN_TIMEOUT_S, MAX_REJOIN_DELAY_S)
 
 
 def check_soak_seed(seed, max_counts):

@@ -30,8 +30,8 @@ TEXTS = (
 class AuditWorkload:
     """Each script is a generator that yields the seconds until its next step."""
 
-    def __init__(self, seed, output_directory, source="crew"):
-        scenario = load_scenario(source).replace_seed(seed)
+    def __init__(self, seed, output_directory):
+        scenario = load_scenario("crew").replace_seed(seed)
         settings = replace(scenario.settings, warmup_s=300, duration_s=END_S - 300)
         scenario = replace(scenario, settings=settings, messages=(), events=())
         self.mesh = Simulation(RunSetup(scenario), output_directory)
@@ -84,9 +84,12 @@ class AuditWorkload:
         return self._nodes[node].name
 
     def _send_messages(self, rng, nodes):
-        """The senders' rates follow Zipf's law, and add up to 140 messages an hour."""
+        """The rates follow Zipf's law, and add up to 140 messages an hour.
+
+        The busiest sender is the one whose ring overflows, which is the audit's worst draw.
+        """
         (node,), count = nodes, len(self._radios)
-        rank = 1 + random.Random(f"{self._seed}/ranks").sample(self._radios, count).index(node)
+        rank = 1 + (self._radios.index(node) - 2) % count
         mean_weight = statistics.fmean(1 / each for each in range(1, count + 1))
         while True:
             yield rng.expovariate(140 / 3600 / count / rank / mean_weight)
