@@ -73,6 +73,6 @@ The rules help where a repeater can do the work. **Chains and meshes of radios g
 went from 53 to 37 for cells, and from 60 to 70 for messages. Variants that differ in nothing relevant give 55 to 74.
 
 There the limit is airtime. A radio may send for 10% of the time, and a spent one accrues a turn of 100 bytes in 12 s. In seed 9100096, the six relays in the middle of the chain had 1 to 7 s left of their 54 s, and each
-must pass on over 500 messages. At five in a turn and no loss, that is 20 minutes. Of their bits, 31% were new to a receiver. More needs a shorter header or more airtime, not another order.
+must pass on over 500 messages. At five in a turn and no loss, that is 20 minutes. Of all turns' bits, 29% were new to a receiver. More needs a shorter header or more airtime, not another order.
 
 In seeds 9106364 and 9102990 of `--fire-day --roster`, radios still recruit each other faster than leases end: see [that bug](bug-radios-crowd-out-repeaters.md#open).

@@ -16,7 +16,7 @@ It borrows turns only for its own backlog. With such a backlog it acknowledges n
 ## Open
 
 Under a lasting overload the recruitment outruns the leases. In seed 9106364 of `--fire-day --roster`, the only repeater had 192 records queued and a full bucket of airtime, but one turn in a lap.
-Ten radios relayed, at margins of 12 to 68 dB from it. Seed 9102990 has 25 such radios beside six repeaters, which is the cause of its collisions that we had not found.
+Ten radios relayed, at margins of 12 to 68 dB from it. Seed 9102990 has 22 such radios beside six repeaters, which is the cause of its collisions that we had not found.
 
 A radio cannot tell a collision from a bad link. Full turns have no room for the echo of its report, so it estimates 3 to 11 dB of interference. A radio that shares the repeater's colour
 takes that link for a one-way link. Both make it recruit a neighbour. Not tried: count only a liveness set that omits the radio, as in a dense mesh, while the turns are full of records.

@@ -52,5 +52,5 @@ On a single path the record has the priority of a call for help, behind the call
 ## Open
 
 - Over a link that delivers a quarter of the frames, the budget ends before the record is whole. In soak seed 9100678, the revoked
-  radio had been the bridge, and the two groups were still apart after 700 s.
+  radio had been the bridge, and the two groups were still apart after 700 s. A member now gets [a higher rate](bug-revocation-stalls-on-lossy-link.md).
 - A late revocation crosses a hop in about 25 s, since a turn holds only part of it.

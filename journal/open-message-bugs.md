@@ -20,11 +20,9 @@ They get those after a reset notice, marked. No fix was tried; a link to each re
 ## Stalls
 
 The fault search found the seeds, with `--fire-day --roster`. We traced each in its history, and each is the product's fault, not the checker's. Our guess that all were one
-split of the network key was wrong. No fix was tried. The tests are slow, and in `tests/field_faults/test_open_message_stalls.py` unless noted.
+split of the network key was wrong. The tests are slow, and in `tests/field_faults/test_open_message_stalls.py` unless noted.
 
-**A split of the key gives a gap notice** (seed 8500724). The last repeater of one side learnt a revocation at 936 s, after the key change. The next one got it at 1,986 s: announcements
-repeat the six fragments in order without feedback, and the budget allows one a minute once its burst is spent. Meanwhile a reader gave up on a message that only the other side held, and later got it marked late.
-To try: a key request that names the missing fragments, or an erasure code. Test: `test_late_revocation_crosses_a_lossy_link_before_radios_are_reported_gone`, which shows the split without the messages.
+The split of the key in seed 8500724 [is fixed](bug-revocation-stalls-on-lossy-link.md). For the next three, [backlogs in small meshes](backlogs-in-small-meshes.md#what-is-left) has what was tried since.
 
 **New messages starve repair at the only repeater** (seed 9106364). All readers had the key. From 900 to 1,500 s the repeater sent 44 frames, with 1,761 bytes of pushed messages, many of them repeats,
 278 bytes of repair and 29 of summaries. A crew that had missed messages in a partition kept requesting. One of these was from a wiped disk, and a later one overtook it, so four readers have a
