@@ -30,6 +30,7 @@ UNHEARD_RISK = 0.5  # Of an owner without evidence, whose first row will go out 
 # before the timeout. journal/bug-false-gone-on-hills.md has the measurements.
 SENT_AGE_STEPS = 7
 # Of that risk, while no reader is known to depend on the relay. It is then renewed 2 steps later.
+# See journal/price-of-own-sets.md.
 UNREQUESTED_SHARE = 0.25
 
 
