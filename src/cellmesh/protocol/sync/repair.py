@@ -211,7 +211,8 @@ class Repair:
                     self._offer_record(record, demand, now_us)
         if not self.is_relay:
             return
-        if not origin.is_turn:
+        are_cells_lacked = self._grid.is_small and topic == CELLS_TOPIC and own_bits != bits
+        if not origin.is_turn or are_cells_lacked:  # The next summary reveals a lost answer.
             self.summarizer.note_need(topic, True, now_us)
         if own_bits == bits and origin.is_turn:  # This relay's own filter would be the same.
             self._set_differences(topic, start, end, [], now_us)
@@ -556,7 +557,7 @@ class Repair:
                     break
                 # Among few relays windows are mostly idle, and one holds a filter of 70 records.
                 needs_window = is_mail and self._offers.relay_count < MAX_SPARSE_COUNT
-            for each in differences[:count] if is_mail and not self.is_relay else ():
+            for each in differences[:count] if is_mail and (topic < 0 or not self.is_relay) else ():
                 if each.request_count + 1 < MAX_REQUEST_COUNT:
                     repeats.append(each._replace(request_count=each.request_count + 1))
             del differences[:count]
