@@ -327,6 +327,8 @@ def test_search_finds_a_guess_that_an_older_disk_withholds(provisionings, monkey
     history = History(provisionings, 0, True)
     history.exchange_all()
     history.timeline.advance(60)
+    history.nodes["ben"].context.store_record("any sync", True)
+    history.check_nodes()
     guess = history.owner.write_status("guess")
     history.writes[guess.value] = (0, history.timeline.now_us)
     history.copied_values.add(guess.value)
