@@ -1,6 +1,6 @@
 """The rules that keep the turns and windows of a small mesh useful during a backlog."""
 
-from itertools import pairwise
+from itertools import combinations, pairwise
 
 import pytest
 
@@ -22,7 +22,9 @@ from cellmesh.protocol.sync.relay import MESSAGE_EXPOSURE, OWN_RECORD_COUNT, Rel
 from cellmesh.protocol.sync.repair import Reception, Repair
 from cellmesh.protocol.sync.window import BACKLOG_RECORD_COUNT, Window
 from cellmesh.protocol.wire.frames import CELLS_TOPIC, Filter, Route, Summary, Update
+from cellmesh.scenario.model import RadioConfig
 from tests.field_faults.test_key_changes import start_linked_mesh
+from tests.support.inbox import read_texts
 
 
 def send_messages(sender, count, recipient="#all"):
@@ -212,3 +214,16 @@ def test_relay_on_a_single_path_discounts_the_summaries_of_its_neighbour(monkeyp
     monkeypatch.setattr(summarizer, "note_heard_summary", lambda *x: exposures.append(x[1]))
     mesh.advance(200)
     assert 0 < max(exposures) <= SINGLE_PATH_EXPOSURE
+
+
+def test_reader_gets_a_missed_message_within_two_minutes_under_a_legal_limit_of_ten_percent():
+    """The repeaters' turns then use all their airtime, so that none is ever spare."""
+    names = ["ridge-a", "ridge-b", "ana", "ben", "cho"]
+    mesh = start_linked_mesh(names, combinations(names, 2), radio=RadioConfig(max_duty_cycle=0.1))
+    for index in range(5):
+        mesh.advance(400)
+        mesh.apply_action("partition", ["ben"])
+        mesh.send_message("ana", "#all", text := f"report {index}")
+        mesh.advance(60)
+        mesh.apply_action("heal")
+        mesh.wait_until(lambda text=text: text in read_texts(mesh, "ben"), 120)

@@ -89,6 +89,7 @@ REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pu
 MAX_WHOLE_SHARE = 0.45  # Of a turn. A longer record may be sent in fragments.
 RECENT_SUMMARY_SHARE = 0.5  # Of the turns, where readers hear many repeaters.
 IDLE_SUMMARY_COUNT = 4
+IDLE_SUMMARY_SCORE = 0.25
 PARALLEL_SUMMARY_SCORE = 16  # Among many relays, a summary of this score goes in every turn.
 OWN_FIRST_SHARE = 0.75  # Of a busy relay's turns. The others keep its children's records moving.
 OWN_RECORD_COUNT = 8  # So many of this node's unacknowledged records are queued at a time.
@@ -401,7 +402,10 @@ class Relay:
         repair.summarizer.add_splits(body, int(body.free_bits * (1 - REQUEST_SHARE)))
         if are_answers_first and (self.is_leaf or any(item.demand > 0 for item in mail[1:])):
             return
-        summary_count, min_score = (IDLE_SUMMARY_COUNT, 0.25) if is_idle else (1, 1.0)
+        summary_count, min_score = (IDLE_SUMMARY_COUNT, IDLE_SUMMARY_SCORE) if is_idle else (1, 1.0)
+        # Under a legal limit a repeater never has spare airtime, but one summary adds little.
+        if self._grid.is_small and self._context.is_repeater and not answers:
+            min_score = IDLE_SUMMARY_SCORE if 2 * due_bits < body.free_bits else min_score
         if self.queue.has_parallel_paths() and not is_idle:
             min_score = PARALLEL_SUMMARY_SCORE * rng.random()
         topics = self._list_topics(now_us)
