@@ -2,6 +2,7 @@
 
 import pytest
 
+from cellmesh.protocol.access.contention import ECHO_ROUNDS
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.core.records import Message
 from cellmesh.protocol.sync.fragments import Fragmenter
@@ -10,6 +11,7 @@ from cellmesh.protocol.sync.offers import Offers
 from cellmesh.protocol.sync.window import Window
 from tests.support.raw_text import create_raw_text
 
+LAP_ROUNDS = 6
 WEAK_MARGIN_DB, STRONG_MARGIN_DB = MARGIN_RANGE_DB
 
 
@@ -49,6 +51,7 @@ class Sender:
 
 @pytest.fixture
 def sender(ana, monkeypatch):
+    monkeypatch.setattr(ana.grid, "lap_us", LAP_ROUNDS * ana.grid.round_us)
     return Sender(ana, monkeypatch)
 
 
@@ -62,8 +65,8 @@ def start_backlog(sender, size_bytes):
 
 def test_backlog_goes_on_while_echoes_are_due_and_repeats_after_a_lap(sender):
     numbers = [each.number for each in start_backlog(sender, 22)]
-    frames = [sender.play_round() for _ in range(5)]
-    assert frames == [[each] for each in (*numbers[:4], numbers[0])]
+    frames = [sender.play_round() for _ in range(LAP_ROUNDS + 1)]
+    assert frames == [[each] for each in (*numbers[:LAP_ROUNDS], numbers[0])]
 
 
 def test_next_long_message_follows_the_last_fragment(sender):
@@ -99,12 +102,11 @@ def count_rounds_to_retry(sender):
 
 @pytest.mark.parametrize(
     ("is_loaded", "margin_db", "expected_count"),
-    [(False, STRONG_MARGIN_DB, 1), (True, WEAK_MARGIN_DB, 2), (True, STRONG_MARGIN_DB, 3)],
+    [(False, STRONG_MARGIN_DB, 1), (True, WEAK_MARGIN_DB, 2), (True, STRONG_MARGIN_DB, LAP_ROUNDS)],
 )
 def test_strong_sender_among_many_waits_a_lap_for_its_echo(
     sender, is_loaded, margin_db, expected_count
 ):
-    assert round(sender.grid.lap_us / sender.grid.round_us) == 3
     message = sender.node.send_message("#all", "leaving now")
     sender.window.calls.margin_db = margin_db
     if is_loaded:
@@ -113,7 +115,7 @@ def test_strong_sender_among_many_waits_a_lap_for_its_echo(
     assert count_rounds_to_retry(sender) == expected_count
 
 
-@pytest.mark.parametrize(("margin_offset_db", "expected_count"), [(-10, 3), (3, 1)])
+@pytest.mark.parametrize(("margin_offset_db", "expected_count"), [(-10, LAP_ROUNDS), (3, 1)])
 def test_turn_of_the_nearest_repeater_ends_the_wait(sender, margin_offset_db, expected_count):
     sender.hear_many_senders(sender.node.send_message("#all", "leaving now"))
     sender.window.calls.margin_db = STRONG_MARGIN_DB
@@ -121,6 +123,13 @@ def test_turn_of_the_nearest_repeater_ends_the_wait(sender, margin_offset_db, ex
     turn_us = sender.node.now_us + sender.grid.round_us // 2
     sender.window.note_turn(STRONG_MARGIN_DB + margin_offset_db, turn_us)
     assert count_rounds_to_retry(sender) == expected_count
+
+
+def test_load_leaves_the_backoff_of_a_short_lap_unchanged(sender, monkeypatch):
+    monkeypatch.setattr(sender.grid, "lap_us", ECHO_ROUNDS * sender.grid.round_us)
+    sender.hear_many_senders(sender.node.send_message("#all", "leaving now"))
+    sender.window.calls.margin_db = STRONG_MARGIN_DB
+    assert sender.play_round() and sender.play_round()
 
 
 @pytest.mark.parametrize("cause", ["call", "shutdown"])

@@ -60,7 +60,9 @@ class InFlightRecords:
         return True
 
     def is_loaded(self, now_us: int) -> bool:
-        return self._compute_load_timeout_us(now_us) > self._grid.round_us
+        """In a shorter lap, the usual backoff allows for the echo, and admits fewer senders."""
+        is_lap_long = self._grid.lap_us > ECHO_ROUNDS * self._grid.round_us
+        return is_lap_long and self._compute_load_timeout_us(now_us) > self._grid.round_us
 
     def is_in_flight(self, record: Record, now_us: int) -> bool:
         """Return whether the other pending records go before a repeat of `record`."""
