@@ -33,3 +33,14 @@ The channel is never idle, and the nodes mostly wait, so the work is in how they
 
 Each change was developed on single or shortened runs. Do they hold together on whole runs of three seeds, on flat ground and on new valleys, and what do the undecided ones gain?
 Each run takes a core for a quarter of an hour.
+
+They held together, with three exceptions: a truck on one new valley reported 256 radios gone, `morning`'s positions were half as stale again until [the liveness sets got cheaper](price-of-own-sets.md),
+and `millbrook`'s p99 seemed 3 s slower on seeds 1 to 3. Eight fresh seeds did not confirm that, and showed slower acknowledgements instead. Means, in seconds; a mean p99 is uncertain by about 1.5 s:
+
+| `millbrook`, seeds 4 to 11 | Message p99 | Acknowledgement p99 | Position p95 | Slowest message, by seed |
+|---|---|---|---|---|
+| `74443c7` | 30.8 | 20.8 | 220 | 221 to never |
+| With the changes to the windows, small meshes and walk-ins | 31.9 | 23.9 | 217 | 249 to 846 |
+| And counted summaries | 34.5 | 25.5 | 223 | 198 to never |
+| And named peers | 31.0 | 23.4 | 216 | 134 to 224 |
+| And cheaper sets | 32.0 | 24.3 | 214 | 136 to 247 |
