@@ -43,8 +43,8 @@ instead of 436, and 2 messages were pending instead of 8. After 2 minutes it lac
 The two messages of that run had been pending for 18 and 27 minutes, at two radios. Their cause is unknown, and no test shows a stall that long.
 
 The radios of a crew contend for one window in each round, and a sender repeats a fragmented message until its echo arrives. About one
-message in 10 s gets through. A radio that hears five repeaters gets no turns for its backlog. Not tried: sending the next message
-while the echo is due.
+message in 10 s gets through. A radio that hears five repeaters gets no turns for its backlog. Sending the next message
+while the echo is due, and longer frames, [did not help here](window-backlogs.md).
 
 ## Not a regression: a backlog under a duty cycle limit
 

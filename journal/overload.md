@@ -107,6 +107,6 @@ Two replay a run's receptions with another choice of rows or messages; for the p
 ## What is left
 
 - **Weak senders.** `surge`'s slowest messages lose 20 windows in a row to stronger frames. A grant does not clear its window, and their reservations are lost in the same way.
-- **`mayday`'s replies.** Repeaters capture about 2.5 messages in a window, so 180 need 340 s. The mark of 180 s needs a second window or a message in each report.
+- **`mayday`'s replies.** Repeaters capture about 2.5 messages in a window, so 180 need 340 s. The mark of 180 s seemed to need a second window; [that was a wrong guess](window-backlogs.md).
 - **Room.** Messages and their repair take 60% of `surge`'s turns, and sets 17% of `thousand`'s. By the first model, the marks for positions need over three times today's rows.
 - **[False gone reports](bug-false-gone.md)** in `churn`'s minutes of 25% loss.
