@@ -41,6 +41,7 @@ ANSWER_WAIT_LAPS = 2  # Before the first answer, since the relays' turns mostly 
 WINDOW_PROBABILITY = 0.7  # Two nodes that start together then hear each other, and one stops.
 OWN_WINDOW_PROBABILITY = 1 / 3  # The frames around the receiver may be those of this clock.
 RANK_HALVING_DB = 12  # A near node answers first, because its frames are captured.
+PASSES_PER_SHORT_PASS = 5  # Short frames cost twice the airtime, and a lossy link must pass each.
 MAX_ANSWER_TURNS = 1.5  # The airtime of a long frame, which the least budget holds.
 
 
@@ -50,10 +51,11 @@ class _Progress:
 
     index: int = 0
     offset: int = 0
+    sent_bytes: int = 0  # Of the revocation at `index`.
 
     @property
     def has_started(self) -> bool:
-        return bool(self.index or self.offset)
+        return bool(self.index or self.sent_bytes)
 
 
 class _Budget:
@@ -94,13 +96,17 @@ class KeyAnnouncer:
         self._answer_budget = _Budget(context, grid)  # For the answers that it sends or hears.
         self._refused_us = self._wait_end_us = DISTANT_PAST_US
         self._other_offset_us = 0  # The last refused frame's clock minus the monotonic one.
-        self._is_answer_long = True
+        self._pass_count = 0  # Of the answers since the last pause in the refused frames.
         self._old_key_senders: dict[int, tuple[bytes, int]] = {}  # The own key, and since when.
         self._member_refund_us = DISTANT_PAST_US
         self._announced: dict[int, set[int]] = {}  # By sender: the fingerprints of its fragments.
         self.answer_us = NEVER_US  # The time of its next frame.
         self.relay_count = 0
         self.requester = KeyRequester(context, grid, framer.keys.announcement_key)
+
+    @property
+    def _is_answer_long(self) -> bool:
+        return self._pass_count % PASSES_PER_SHORT_PASS != 1
 
     def receive_refused_frame(
         self, payload: bytes, margin_db: float, request_us: int, now_us: int
@@ -152,7 +158,7 @@ class KeyAnnouncer:
     def build_answer(self, slot: int, balance_us: float, now_us: int) -> OutgoingFrame | None:
         """Call this at `answer_us`, with an unused `slot` for the nonce.
 
-        Passes alternate. Long frames are mostly whole, but last into the other clock's first turn.
+        Long frames are mostly whole, but last into the other clock's first turn.
         """
         context, airtimes_us = self._context, self._grid.airtimes_us
         airtime_us = airtimes_us[SlotKind.WINDOW]
@@ -169,8 +175,10 @@ class KeyAnnouncer:
         if frame and self._answer_progress.has_started:
             self._plan_answer(now_us + airtime_us)
         else:
-            self._is_answer_long = not self._is_answer_long
+            was_long, self._pass_count = self._is_answer_long, self._pass_count + 1
             self._end_answer(now_us)
+            if frame and was_long and self._is_answer_long:  # A lossy link also loses the prompts.
+                self._plan_answer(now_us + airtime_us)
         return frame
 
     def _fill_frame(
@@ -179,10 +187,13 @@ class KeyAnnouncer:
         if not (versions := self._framer.keys.list_current_revocations(body.origin.time_us)):
             return None
         update = Update(versions[progress.index % len(versions)], DISTANT_PAST_US)
-        fragment = self._fragmenter.add_fragment(body, update, progress.offset, Purpose.REPAIR)
+        fragment = self._add_fragment(body, update, progress)
         assert fragment is not None  # A window has room for the shortest fragment.
-        progress.offset = (fragment.offset + len(fragment.data)) % fragment.size_bytes
-        progress.index = (progress.index + (not progress.offset)) % len(versions)
+        if progress is self._turn_progress and fragment.offset and not progress.offset:
+            # Successive turns then omit different bytes, and none is spent on a short remainder.
+            self._add_fragment(body, update, progress)
+        if progress.sent_bytes >= fragment.size_bytes:
+            progress.index, progress.sent_bytes = (progress.index + 1) % len(versions), 0
         size_bytes = len(body.writer.to_bytes()) + count_overhead_bytes(True)
         if progress is self._turn_progress:
             size_bytes = self._grid.sizes_bytes[SlotKind.TURN]
@@ -190,6 +201,14 @@ class KeyAnnouncer:
             self._answer_budget.spend_airtime(size_bytes, now_us)
         self._own_budget.spend_airtime(size_bytes, now_us)
         return OutgoingFrame(True, body, is_announcement=True)
+
+    def _add_fragment(
+        self, body: FrameBody, update: Update, progress: _Progress
+    ) -> Fragment | None:
+        if fragment := self._fragmenter.add_fragment(body, update, progress.offset, Purpose.REPAIR):
+            progress.offset = (fragment.offset + len(fragment.data)) % fragment.size_bytes
+            progress.sent_bytes += len(fragment.data)
+        return fragment
 
     def _receive_announcement(self, header: Header, body: bytes, now_us: int) -> None:
         origin = self._framer.create_origin(header.sender, header.session_id, header.slot)
@@ -230,7 +249,7 @@ class KeyAnnouncer:
         self._refund_turns(REFUND_TURN_COUNT * self._framer.take_joined_count())
         if now_us > self._refused_us + grid.catch_up_us:
             self._wait_end_us = now_us + ANSWER_WAIT_LAPS * grid.lap_us
-            self._is_answer_long = True
+            self._pass_count = 0
         self._refused_us = now_us
         if now_us >= self._wait_end_us and self.answer_us == NEVER_US and self._state.clock.is_set:
             rank = self._context.rng.random() * self._framer.count_senders()  # As for an offer.
@@ -250,6 +269,10 @@ class KeyAnnouncer:
         first_slot = grid.find_next_slot(earliest_us + offset_us)
         window = grid.find_slot(SlotKind.WINDOW, first_slot, rng.random() > WINDOW_PROBABILITY)
         self.answer_us = grid.get_start_us(window) - offset_us
+        if self._is_answer_long and rng.random() < 0.5:  # It then meets reports instead of a turn.
+            airtimes_us = grid.airtimes_us
+            lead_us = MAX_ANSWER_TURNS * airtimes_us[SlotKind.TURN] - airtimes_us[SlotKind.WINDOW]
+            self.answer_us = max(earliest_us, self.answer_us - round(lead_us))
 
     def _end_answer(self, now_us: int) -> None:
         self._wait_end_us = now_us + self._grid.lap_us
