@@ -95,9 +95,8 @@ class Uplink:
                 self._needs_window = True
                 self.add_token()
         if (
-            self._repair.unanswered_count >= MAX_UNANSWERED_COUNT
-            and not self._backbone.is_relay
-            and self._has_mail_requests(now_us)
+            not self._backbone.is_relay
+            and self._are_requests_stalled(now_us)
             and self.window.are_windows_idle(now_us)
         ):
             self._request_window(now_us)
@@ -348,6 +347,17 @@ class Uplink:
 
     def _has_mail_requests(self, now_us: int) -> bool:
         return now_us >= self._repair.get_due_us(is_mail_only=True)
+
+    def _are_requests_stalled(self, now_us: int) -> bool:
+        """Return whether extra frames have failed them, or have had no token or room for them."""
+        repair = self._repair
+        if repair.unanswered_count >= MAX_UNANSWERED_COUNT and self._has_mail_requests(now_us):
+            return True
+        return (
+            repair.absences.is_dense
+            and now_us > repair.get_due_us() + (SPREAD_ROUNDS + 1) * self._grid.round_us
+            and self._has_admitted_requests(now_us)
+        )
 
     def _has_admitted_requests(self, now_us: int) -> bool:
         """No request is answered before the parent relays, so its recruitment gets the tokens."""
