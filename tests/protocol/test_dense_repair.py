@@ -2,12 +2,17 @@
 
 import pytest
 
+from cellmesh.protocol.access.coverage import Coverage
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.recipients import get_channel_code
+from cellmesh.protocol.core.records import TELEMETRY
+from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.sync.offers import Offers
 from cellmesh.protocol.sync.repair import Reception, Repair
+from cellmesh.protocol.sync.row_selection import RowSelector
+from cellmesh.protocol.values import pack_telemetry
 from cellmesh.protocol.wire.frames import CELLS_TOPIC, Filter, Summary
 
 REPEATER_COUNT = 12
@@ -182,3 +187,19 @@ def test_summary_that_ends_before_a_new_message_does_not_postpone_the_next(ana, 
         body = stack.create_body(now_us=stack.now_us)
         summarizer.add_recent_summary(body, [topic], stack.now_us + SECOND_US)
         assert [item.counts for item in body.items] == [(0,)]
+
+
+@pytest.mark.parametrize(("quiet_s", "expected"), [(0, Form.FIX), (120, Form.FULL)])
+def test_telemetry_goes_before_a_position_once_no_cell_is_written(
+    ana, ben, ridge, quiet_s, expected
+):
+    coverage = Coverage(ridge.context, ridge.grid, ridge.state.store)
+    selector = RowSelector(ridge.context, ridge.grid, ridge.state, coverage)
+    ridge.timeline.advance(60)
+    ana.write_position(45.1)
+    ben.state.write_cell(TELEMETRY, pack_telemetry(50, 20), ben.now_us)
+    rows = [ana.state.get_row(ana.address, Form.FIX, ana.now_us)]
+    rows.append(ben.state.get_row(ben.address, Form.FULL, ben.now_us))
+    selector.note_rows(rows, ridge.state.merge_rows(rows, ridge.now_us), 0, ridge.now_us)
+    ridge.timeline.advance(quiet_s)
+    assert selector.list_rows(1, ridge.now_us)[0][0].form is expected

@@ -4,11 +4,14 @@ import statistics
 
 import pytest
 
+from cellmesh.node.writes import TelemetryWrite
+from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.core.records import STATUS, Cell, Message
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.sync.framing import Framer
+from cellmesh.protocol.sync.uplink import Uplink
 from cellmesh.protocol.values import CellKind
-from cellmesh.protocol.wire.frames import LivenessSet, PeerMarker, Rows, Update
+from cellmesh.protocol.wire.frames import Filter, LivenessSet, PeerMarker, Rows, Update
 from cellmesh.scenario.model import Action, Event, Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
@@ -125,7 +128,9 @@ def test_returned_reader_that_no_peer_hears_stops_after_ten_requests(mesh, monke
     assert 1 <= len({x.slot for x in frames if LivenessSet in map(type, x.items)}) <= 10
 
 
-def test_peers_of_a_large_crew_seldom_answer_together(tmp_path, monkeypatch):
+@pytest.fixture
+def large_mesh(tmp_path):
+    """Return eight repeaters, a crew of ten, and "far", which is 2 km from that."""
     nodes = [
         Node(f"ridge-{index}", NodeKind.REPEATER, 45.02, -120 + index / 200, 15, 27, ())
         for index in range(8)
@@ -134,16 +139,22 @@ def test_peers_of_a_large_crew_seldom_answer_together(tmp_path, monkeypatch):
         Node(f"crew-{index}", NodeKind.HANDHELD, 45 + index / 5000, -119.98, 1.5, 22, ("#all",))
         for index in range(10)
     )
+    nodes.append(Node("far", NodeKind.HANDHELD, 45.018, -119.98, 1.5, 22, ("#all",)))
     # Members that never start lengthen the cycle, so that most report slots are idle.
     nodes += (
         Node(f"spare-{index}", NodeKind.HANDHELD, 46, -119, 1.5, 22, ()) for index in range(100)
     )
-    events = (Event(0, Action.CRASH, tuple(range(18, 118))),)
+    events = (Event(0, Action.CRASH, tuple(range(19, 119))),)
     scenario = Scenario(
         "crew", Settings(warmup_s=300, duration_s=4000), tuple(nodes), events=events
     )
     mesh = Simulation(RunSetup(scenario), tmp_path)
     mesh.advance(400)
+    return mesh
+
+
+def test_peers_of_a_large_crew_seldom_answer_together(large_mesh, monkeypatch):
+    mesh = large_mesh
     reader, answers = mesh.get_index("crew-0"), set()
     drop_frames(monkeypatch, lambda frame, _: has_text(frame) and not is_peer_frame(frame), reader)
     create_transmission = Framer.create_transmission
@@ -162,3 +173,34 @@ def test_peers_of_a_large_crew_seldom_answer_together(tmp_path, monkeypatch):
         mesh.advance(30)
         answer_counts.append(len(answers))
     assert statistics.mean(answer_counts) < 2
+
+
+def test_reader_gets_the_last_row_from_its_peers(large_mesh, monkeypatch):
+    mesh = large_mesh
+    mesh.apply_action("quiet")
+    mesh.advance(100)
+
+    def has_row(frame, _):
+        rows = (row for item in frame.items if type(item) is Rows for row in item.rows)
+        return any(row.address == mesh.get_index("far") and row.form for row in rows)
+
+    drop_frames(monkeypatch, has_row, mesh.get_index("crew-0"))
+    written = mesh.write_cell("far", TelemetryWrite(7, 20))
+    mesh.wait_until(lambda: mesh.read_cell("crew-0", "far", CellKind.TELEMETRY) == written, 400)
+
+
+def test_request_without_room_in_a_report_takes_an_idle_window(large_mesh, monkeypatch):
+    mesh = large_mesh
+    reader, frames = mesh.get_index("far"), []
+    monkeypatch.setattr(Uplink, "_has_room", lambda *_: False)
+    drop_frames(monkeypatch, lambda frame, _: has_text(frame), reader)
+    drop_frames(monkeypatch, lambda frame, grid: frames.append((frame, grid.get_kind(frame.slot))))
+    mesh.apply_action("status", ["crew-0"], "on the ridge")
+    mesh.advance(REPAIR_TIMEOUT_S)
+    requests = [
+        kind
+        for frame, kind in frames
+        if frame.origin.sender == reader and not is_peer_frame(frame)
+        if Filter in map(type, frame.items)
+    ]
+    assert SlotKind.WINDOW in requests

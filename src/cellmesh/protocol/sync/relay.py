@@ -86,6 +86,7 @@ PUSHED_HEADER_SHARE = 0.5  # Of the pushes, for each further header.
 REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pushed records.
 MAX_WHOLE_SHARE = 0.45  # Of a turn. A longer record may be sent in fragments.
 RECENT_SUMMARY_SHARE = 0.5  # Of the turns, where readers hear many repeaters.
+ROW_SUMMARY_SHARE = 0.5  # The same while no row changes. Each has about a hundred owners.
 IDLE_SUMMARY_COUNT = 4
 PARALLEL_SUMMARY_SCORE = 16  # Among many relays, a summary of this score goes in every turn.
 OWN_RECORD_COUNT = 8  # So many of this node's unacknowledged records are queued at a time.
@@ -392,6 +393,8 @@ class Relay:
         topics = self._list_topics(now_us)
         if not self.coverage.zones or rng.random() < RECENT_SUMMARY_SHARE:
             repair.summarizer.add_recent_summary(body, topics, now_us)
+        if ROWS_TOPIC in topics and repair.absences.is_dense and rng.random() < ROW_SUMMARY_SHARE:
+            repair.summarizer.add_summaries(body, [ROWS_TOPIC], 1, 0, now_us)
         repair.summarizer.add_summaries(body, topics, summary_count, min_score, now_us)
         if rng.random() * (1 + self._relay_count) < (1 if is_idle else 0.25):
             repair.add_sweep(body, min(due_bits, int(body.free_bits * (1 - REQUEST_SHARE))))

@@ -150,7 +150,7 @@ class Repair:
         self.summarizer.has_counts = self.absences.is_dense
 
     def has_peer_requests(self) -> bool:
-        return bool(self._requests_due_us or self._differences.keys() - ROW_TOPICS)
+        return bool(self._requests_due_us or self._differences.keys() - {LAST_ROWS_TOPIC})
 
     def set_role(self, is_relay: bool, now_us: int) -> None:
         """A relay wants every message, because it passes them on."""
@@ -309,7 +309,7 @@ class Repair:
             requests = self._state.list_missing_messages(sender, False)
             for item in self._list_chain_requests(sender, requests):
                 body.add_item(item)
-        for topic in sorted(self._differences.keys() - ROW_TOPICS, reverse=True):
+        for topic in sorted(self._differences.keys() - {LAST_ROWS_TOPIC}, reverse=True):
             differences = self._list_unresolved_differences(topic)
             while differences:
                 del differences[: self._add_joint_filter(body, topic, differences, 0, 0) or 1]

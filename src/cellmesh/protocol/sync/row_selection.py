@@ -35,6 +35,8 @@ EXPIRY_RISK_WEIGHT = 12  # From a risk of 1, a heartbeat outranks the fixes of a
 TELEMETRY_WEIGHT = 0.1  # For each cycle since the previous change, up to the longest interval.
 UNCHANGED_WEIGHT = 0.03  # Of a full row that only lets restarted readers vouch for their copies.
 STILL_WEIGHT = 0.35  # The same for an unchanged position, while a reader has just returned.
+# Of full rows while no cell is written, since no later one replaces them. Also of expiry risks.
+QUIET_WEIGHT = 30
 NEIGHBOUR_GAIN = 1.6  # A row beside another costs half as much, so it may go along with that one.
 AGEING_FACTOR = 0.5  # Applies over a cycle, by which time a row is about to be replaced.
 MAX_FIRST_LIFETIME = 2.0  # The most that the age of a position adds to its lag when it is new.
@@ -177,7 +179,10 @@ class RowSelector:
         ages = (now_us - np.array(self._reported_us)) / self._grid.cycle_us
         factors = (AGEING_FACTOR ** np.minimum(ages, 1)).round(PORTABLE_DECIMALS)
         lags = own_lags = np.array(self._lags) * factors
-        lags[Form.HEARTBEAT] = np.maximum(lags[Form.HEARTBEAT], self._min_heartbeat_lags)
+        is_quiet = now_us > self._state.presence.row_written_us + self._grid.spread_us
+        weight = QUIET_WEIGHT if is_quiet and not self.is_single_path else 1
+        lags[Form.FULL] *= weight
+        lags[Form.HEARTBEAT] = np.maximum(lags[Form.HEARTBEAT], weight * self._min_heartbeat_lags)
         # A row beside another costs half as much, so it may go along with it.
         for shift in (1, -1, 2, -2, 1, -1):
             lags = np.clip(np.roll(lags, shift, 1), lags, NEIGHBOUR_GAIN * own_lags)
