@@ -13,7 +13,7 @@ from cellmesh.protocol.sync.offers import Offers
 from cellmesh.protocol.sync.repair import Reception, Repair
 from cellmesh.protocol.sync.row_selection import RowSelector
 from cellmesh.protocol.values import pack_telemetry
-from cellmesh.protocol.wire.frames import CELLS_TOPIC, Filter, Summary
+from cellmesh.protocol.wire.frames import ALL_TOPIC, CELLS_TOPIC, Filter, Summary
 
 REPEATER_COUNT = 12
 
@@ -203,3 +203,12 @@ def test_telemetry_goes_before_a_position_once_no_cell_is_written(
     selector.note_rows(rows, ridge.state.merge_rows(rows, ridge.now_us), 0, ridge.now_us)
     ridge.timeline.advance(quiet_s)
     assert selector.list_rows(1, ridge.now_us)[0][0].form is expected
+
+
+def test_relay_summarizes_the_range_in_which_another_has_fewer_records(ana, cho, relay):
+    holder = DenseNode(cho, is_relay=True)
+    holder.merge_records(ana.send_message("#all", "text"))
+    holder.advance_in_contact(60)
+    holder.receive_summary(relay, ALL_TOPIC)
+    holder.repair.summarizer.add_splits(body := cho.create_body(now_us=cho.now_us), 0)
+    assert [(item.topics, item.counts) for item in body.items] == [((ALL_TOPIC,), (1,))]

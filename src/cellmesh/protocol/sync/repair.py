@@ -391,8 +391,8 @@ class Repair:
             ):
                 expected_count = 0 if self.is_relay else count or 0
                 found.append(Difference(start, end, compute_digest(entries), 0, expected_count))
-            elif self.is_relay:
-                self.summarizer.note_need(topic, True, now_us)
+            elif self.is_relay:  # The other relay then finds the part in which it lacks records.
+                self.summarizer.request_split(topic, start, end)
             elif is_match(omit_entries(entries, self.overheard)):
                 for record in self.overheard.note_lack(entries):
                     self._offers.note_overheard_record(record, False, now_us)
