@@ -9,7 +9,7 @@ from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US, SHUTDOWN_NOTICE_US
-from cellmesh.protocol.core.recipients import is_direct, map_recipient_names
+from cellmesh.protocol.core.recipients import is_direct, list_recipients, map_recipient_names
 from cellmesh.protocol.core.records import (
     END,
     MEMBER,
@@ -86,9 +86,10 @@ PUSHED_HEADER_SHARE = 0.5  # Of the pushes, for each further header.
 REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pushed records.
 MAX_WHOLE_SHARE = 0.45  # Of a turn. A longer record may be sent in fragments.
 RECENT_SUMMARY_SHARE = 0.5  # Of the turns, where readers hear many repeaters.
-ROW_SUMMARY_SHARE = 0.5  # The same while no row changes. Each has about a hundred owners.
+MANY_READER_COUNT = 30  # Some reader of such a channel misses a message, so it is in every turn.
+ROW_SUMMARY_SHARE = 0.5  # Of those turns, while no row changes. Each has about a hundred owners.
 IDLE_SUMMARY_COUNT = 4
-PARALLEL_SUMMARY_SCORE = 16  # Among many relays, a summary of this score goes in every turn.
+PARALLEL_SUMMARY_SCORE = 32  # Among many relays, a summary of this score goes in every turn.
 OWN_RECORD_COUNT = 8  # So many of this node's unacknowledged records are queued at a time.
 
 
@@ -383,7 +384,13 @@ class Relay:
             body, int(body.free_bits * (1 - REQUEST_SHARE)) if due_bits else 0, now_us
         )
         repair.summarizer.add_splits(body, int(body.free_bits * (1 - REQUEST_SHARE)))
-        if are_answers_first and (self.is_leaf or any(item.demand > 0 for item in mail[1:])):
+        is_busy = are_answers_first and (self.is_leaf or any(item.demand > 0 for item in mail[1:]))
+        if self.coverage.zones and not self.is_leaf:
+            topics = self._list_topics(now_us)
+            if is_busy or rng.random() > RECENT_SUMMARY_SHARE:
+                topics = list(filter(self._has_many_readers, topics))
+            repair.summarizer.add_recent_summary(body, topics, now_us)
+        if is_busy:
             if self._grid.is_small and not self.is_leaf:  # A call or a roster change may wait.
                 repair.summarizer.add_summaries(body, [CELLS_TOPIC], 1, 1, now_us)
             return
@@ -391,7 +398,7 @@ class Relay:
         if self.queue.has_parallel_paths() and not is_idle:
             min_score = PARALLEL_SUMMARY_SCORE * rng.random()
         topics = self._list_topics(now_us)
-        if not self.coverage.zones or rng.random() < RECENT_SUMMARY_SHARE:
+        if not self.coverage.zones:
             repair.summarizer.add_recent_summary(body, topics, now_us)
         if ROWS_TOPIC in topics and repair.absences.is_dense and rng.random() < ROW_SUMMARY_SHARE:
             repair.summarizer.add_summaries(body, [ROWS_TOPIC], 1, 0, now_us)
@@ -433,6 +440,9 @@ class Relay:
         if is_quiet:
             self._repair.summarizer.note_change(ROWS_TOPIC, changed_us)
         return [ALL_TOPIC, CELLS_TOPIC, ROWS_TOPIC if is_quiet else LAST_ROWS_TOPIC, *topics]
+
+    def _has_many_readers(self, topic: int) -> bool:
+        return topic >= 0 and len(list_recipients(self._context.network, topic)) > MANY_READER_COUNT
 
     def _get_reader_timeout_us(self) -> int:
         interval_us = self._grid.get_report_interval_us(self._state.directory.count_members())
