@@ -78,6 +78,13 @@ def test_echo_of_a_later_window_repeats_the_earlier_one_at_once(sender):
     assert [sender.play_round() for _ in range(2)] == [[first.number], [third.number]]
 
 
+def test_turn_of_the_nearest_repeater_without_the_echo_repeats_the_window(sender):
+    first, *_ = start_backlog(sender, 22)
+    assert sender.play_round() == [first.number]
+    sender.window.note_turn(STRONG_MARGIN_DB, sender.node.now_us + sender.grid.round_us // 2)
+    assert sender.play_round() == [first.number]
+
+
 def test_echo_of_an_earlier_window_ends_the_backoff(sender):
     messages = start_backlog(sender, 22)
     for _ in range(3):
@@ -126,3 +133,20 @@ def test_call_and_shutdown_wait_for_no_echo(sender, cause):
     else:
         node.state.end_session(node.now_us)
     assert sender.play_round() and sender.play_round()
+
+
+@pytest.mark.parametrize("has_message", [False, True])
+def test_offers_leave_the_windows_after_a_call_to_messages(sender, ben, monkeypatch, has_message):
+    node = sender.node
+    call = ben.state.store.get_record(
+        ben.state.send_message("#all", "trapped", ben.now_us, True, False)
+    )
+    node.merge_records(call, offered := ben.send_message("#all", "routine"), age_s=0)
+    sender.window.note_record(call, node.now_us)
+    sender.window._offers.add_record(offered, node.now_us)
+    if has_message:
+        node.send_message("#all", "leaving now")
+    monkeypatch.setattr(node.context.rng, "random", lambda: 0.5)
+    assert bool(sender.play_round()) is has_message
+    node.timeline.advance(120)
+    assert sender.play_round()

@@ -301,6 +301,8 @@ class Gossip:
         is_quiet = not is_dense and backbone.is_leaf(now_us)
         repair.set_role(backbone.is_relay and not (is_leaf or is_quiet), now_us)
         self._peers.is_enabled = repair.absences.is_dense and not repair.is_relay
+        if self._turns.links.are_published():
+            self._peers.note_terrain()
         if not self._backbone.is_relay:
             self.relay, self._window.are_turns_lost = None, False
         elif self.relay is None:
@@ -367,7 +369,8 @@ class Gossip:
             if frame and is_weak_reader(grid, self._neighbours, self._turns.links, now_us):
                 frame.body.add_item(WeakReaderMarker())
         elif activity is Activity.CALL:
-            slot_count = CALL_REPORT_COUNT if grid.get_kind(slot) is SlotKind.REPORT else 1
+            if grid.get_kind(slot) is SlotKind.REPORT:
+                slot_count = grid.find_slot(SlotKind.WINDOW, slot) - slot
             frame = self._build_call(slot, slot_count, now_us)
         elif activity is Activity.PEER_FRAME:
             window = grid.find_slot(SlotKind.WINDOW, slot)
@@ -399,7 +402,9 @@ class Gossip:
         message_ids = self._fragmenter.list_message_ids(body.items)
         self._window.calls.note_sent_items(body.items)
         is_shared = activity is Activity.REPORT and Route not in map(type, body.items)
-        backoff_db = self._backbone.compute_backoff_db(now_us) if is_shared else 0
+        # On terrain nearly all radios have a high margin, so none would gain from a lower power.
+        may_back_off = is_shared and not self._turns.links.are_published()
+        backoff_db = self._backbone.compute_backoff_db(now_us) if may_back_off else 0
         if activity is Activity.PEER_FRAME:
             backoff_db = self._peers.backoff_db
         transmission = self._framer.create_transmission(frame, slot, message_ids, backoff_db)
@@ -505,9 +510,10 @@ class Gossip:
 
     def _find_call_slot(self, first_slot: int) -> int:
         grid = self.grid
-        window = grid.find_slot(SlotKind.WINDOW, first_slot + CALL_REPORT_COUNT)
+        report_count = CALL_REPORT_COUNT if self._window.calls.has_calls() else grid.report_count
+        window = grid.find_slot(SlotKind.WINDOW, first_slot + report_count)
         kinds = (SlotKind.WINDOW, SlotKind.TURN)
-        return min(window - CALL_REPORT_COUNT, *(grid.find_slot(x, first_slot) for x in kinds))
+        return min(window - report_count, *(grid.find_slot(x, first_slot) for x in kinds))
 
     def _build_call(self, slot: int, slot_count: int, now_us: int) -> OutgoingFrame | None:
         """A relay on a single path borrows turns and uses windows for any message instead."""
