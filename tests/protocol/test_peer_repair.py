@@ -9,6 +9,7 @@ from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.core.records import STATUS, Cell, Message
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.sync.framing import Framer
+from cellmesh.protocol.sync.reporter import Reporter
 from cellmesh.protocol.sync.uplink import Uplink
 from cellmesh.protocol.values import CellKind
 from cellmesh.protocol.wire.frames import Filter, LivenessSet, PeerMarker, Rows, Update
@@ -195,7 +196,8 @@ def test_request_without_room_in_a_report_takes_an_idle_window(large_mesh, monke
     monkeypatch.setattr(Uplink, "_has_room", lambda *_: False)
     drop_frames(monkeypatch, lambda frame, _: has_text(frame), reader)
     drop_frames(monkeypatch, lambda frame, grid: frames.append((frame, grid.get_kind(frame.slot))))
-    mesh.apply_action("status", ["crew-0"], "on the ridge")
+    monkeypatch.setattr(Reporter, "are_turns_full", lambda _: False)  # So few owners have few rows.
+    mesh.send_message("crew-0", "#all", "missed")
     mesh.advance(REPAIR_TIMEOUT_S)
     requests = [
         kind

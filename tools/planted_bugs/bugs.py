@@ -191,7 +191,7 @@ PLANTED_BUGS = (
     PlantedBug(
         "ignore a difference between summaries",
         "sync/repair.py",
-        "differences.append(Difference(start, end, digest))",
+        "found.append(Difference(start, end, compute_digest(entries), 0, expected_count))",
         "pass",
         only_delays=True,
     ),

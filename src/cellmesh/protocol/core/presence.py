@@ -217,6 +217,11 @@ class Presence:
             store.store_row_cells(new_cells)
         return new_rows
 
+    def has_unreadable_cells(self, address: int) -> bool:
+        """Return whether another owner is alive, and no row has vouched for all its cells."""
+        is_vouched = self._vouched_masks[address] == ALL_KINDS_MASK
+        return self._is_live[address] and not (is_vouched or address == self._context.address)
+
     def get_row(self, address: int, form: Form) -> Row:
         """Return the held row in `form`, or in the fullest form that has a proof."""
         store, offset_us = self._store, self._clock.offset_us

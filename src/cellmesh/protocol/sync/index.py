@@ -129,6 +129,8 @@ class RecordIndex:
     def __init__(self, state: NodeState) -> None:
         self._state = state
         self._entries: defaultdict[int, list[IndexEntry]] = defaultdict(list)
+        # Of a row, for `ROWS_TOPIC`. Peers supply cells without one, and turns seldom repeat it.
+        self.needs_proof = False
 
     def note_change(self, old: Record | None, new: Record | None) -> None:
         for topic in list_topics(old) if old else ():
@@ -144,10 +146,13 @@ class RecordIndex:
         return len(self._entries.get(topic, ()))
 
     def list_entries(self, topic: int, start: int, end: int) -> list[IndexEntry]:
+        if topic == ROWS_TOPIC:
+            rows, presence = self.list_silent_rows(start, end, NEVER_US), self._state.presence
+            return [
+                x for x in rows if not (self.needs_proof and presence.has_unreadable_cells(x.key))
+            ]
         if topic in ROW_TOPICS:
-            return self.list_silent_rows(
-                start, end, NEVER_US if topic == ROWS_TOPIC else DISTANT_PAST_US
-            )
+            return self.list_silent_rows(start, end, DISTANT_PAST_US)
         entries = self._entries.get(topic, [])
         return entries[bisect.bisect_left(entries, (start,)) : bisect.bisect_left(entries, (end,))]
 

@@ -8,7 +8,7 @@ from cellmesh.protocol.core.records import Key, Message, Record
 from cellmesh.protocol.sync.index import IndexEntry
 
 MAX_MESSAGE_COUNT = 32
-MIN_LACK_COUNT = 3  # Of summaries. One relay may lack a message that the others have.
+MIN_LACK_COUNT = 2  # Of summaries. One relay may lack a message that the others have.
 
 
 class OverheardMessages:

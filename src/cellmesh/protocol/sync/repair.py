@@ -155,6 +155,7 @@ class Repair:
     def set_role(self, is_relay: bool, now_us: int) -> None:
         """A relay wants every message, because it passes them on."""
         is_new_relay, self.is_relay = is_relay and not self.is_relay, is_relay
+        self.index.needs_proof = self.absences.is_dense and not is_relay
         for record in self._offers.list_records() if is_new_relay else ():
             self.custody.add_record(record)
         for sender in self._state.store.rings if is_new_relay else ():
@@ -432,6 +433,8 @@ class Repair:
 
     def _is_mail(self, topic: int) -> bool:
         """Return whether a radio repeats its requests for `topic`, and may take a window."""
+        if topic == ROWS_TOPIC:  # No later row replaces a lost one.
+            return self.absences.is_dense
         return topic >= 0 or (topic == CELLS_TOPIC and self._grid.is_small)
 
     def _is_premature(self, topic: int, now_us: int) -> bool:

@@ -353,10 +353,11 @@ class Uplink:
         repair = self._repair
         if repair.unanswered_count >= MAX_UNANSWERED_COUNT and self._has_mail_requests(now_us):
             return True
+        # Under load hundreds of radios wait, and each hears few of the others' windows.
         return (
             repair.absences.is_dense
-            and now_us > repair.get_due_us() + (SPREAD_ROUNDS + 1) * self._grid.round_us
-            and self._has_admitted_requests(now_us)
+            and self._has_mail_requests(now_us - (SPREAD_ROUNDS + 1) * self._grid.round_us)
+            and not (self._is_overloaded or self.reporter.are_turns_full())
         )
 
     def _has_admitted_requests(self, now_us: int) -> bool:
