@@ -179,6 +179,22 @@ def test_overheard_message_is_offered_only_if_the_summaries_lack_it(
     assert reader.offers.list_records() == [overheard] * (not is_held_by_relay)
 
 
+@pytest.mark.parametrize("is_stored_by_repeater", [False, True])
+def test_returned_radio_offers_what_only_a_radio_has_acknowledged(
+    cho, relay, reader, timeline, is_stored_by_repeater
+):
+    message = reader.stack.send_acknowledged_message("#all", "from the canyon")
+    reader.merge_records()
+    (holder := DenseNode(cho, is_relay=True)).merge_records(message)
+    reader.repair.note_copy(message, cho.address, True)
+    if is_stored_by_repeater:
+        reader.repair.note_copy(message, relay.stack.address, False)
+    timeline.advance(600)
+    reader.receive_summary(holder, message.recipient)
+    reader.receive_summary(relay, CELLS_TOPIC)
+    assert reader.offers.list_records() == [message] * (not is_stored_by_repeater)
+
+
 def test_summary_that_ends_before_a_new_message_does_not_postpone_the_next(ana, relay, topic):
     summarizer, stack = relay.repair.summarizer, relay.stack
     relay.merge_records(ana.send_message("#all", "text"))

@@ -80,7 +80,9 @@ class PeerRepair:
         later_slot = self._find_long_slot(next_slot + 1)
         if not isinstance(frame.items[-1], Update):
             if next_slot <= (self._request_slot or 0) < later_slot:  # The answer takes that round.
-                self._request_slot = self._find_peer_slot(later_slot, self._context.rng.randrange(2))
+                self._request_slot = self._find_peer_slot(
+                    later_slot, self._context.rng.randrange(2)
+                )
             if self._request_count > 1:  # All may lack the same records.
                 self._retry_us = max(self._retry_us, now_us + self._timeout_us)
         is_named = marker.responder == self._context.address

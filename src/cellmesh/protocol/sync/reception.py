@@ -64,6 +64,7 @@ class RecordReceiver:
         is_new = state.merge_record(record, created_us, now_us)
         self.spread_changes(now_us)
         self._uplink.window.calls.note_copy(record, reception)
+        self._repair.note_copy(record, origin.sender, is_new)
         if relay is not None:
             relay.queue.note_heard_record(record, exposure, origin.sender)
             if relay.is_leaf and is_echo and not reception.is_local:
@@ -84,8 +85,6 @@ class RecordReceiver:
             is_sparse = self._offers.relay_count < MAX_SPARSE_COUNT
             if relay is not None or is_sparse or is_end(record):
                 self._offers.note_overheard_record(record, relay is not None, now_us)
-            else:
-                self._repair.overheard.add_record(record)
         elif is_new and relay is None and self._needs_repeater(record, reception, now_us):
             self._offers.note_overheard_record(record, False, now_us)
 
@@ -181,6 +180,5 @@ class RecordReceiver:
         if not (is_own_send or self._needs_repeater(record, reception, now_us)):
             self._uplink.note_echo(record, now_us)
         self._repair.custody.note_echo(record, origin.sender)
-        if not reception.is_local:
-            self._repair.overheard.remove_record(record)
+        self._repair.note_copy(record, origin.sender, record.key in self._state.unacknowledged)
         self._state.note_held_elsewhere(record, (origin.sender, origin.session_id))

@@ -80,6 +80,7 @@ MAX_REQUEST_COUNT = 3  # For mail, by a radio, without a new summary.
 MAX_DIFFERENCE_COUNT = 12  # For one topic. A node keeps the newest.
 # Of the ranges in which a relay has fewer records. It may still have one that this node lacks.
 SURPLUS_REQUEST_SHARE = 1 / 32
+QUIET_TICK_COUNT = 3  # Longer than between two writes of telemetry.
 FORWARDING_LAPS = 3  # A neighbour has repeated a request by then.
 MAX_REQUEST_INTERVAL_LAPS = 64  # For a message that only delays messages for other nodes.
 
@@ -145,6 +146,13 @@ class Repair:
         if isinstance(new, Message) and new.owner != self._context.address:
             self._plan_request(new, now_us)
 
+    def note_copy(self, record: Record, sender: int, is_new: bool) -> None:
+        """Take a record of a full-power frame, or an own one that `sender` has acknowledged."""
+        if sender in self._grid.initial_colours:
+            self.overheard.remove_record(record)
+        elif is_new and not self._context.is_repeater:
+            self.overheard.add_record(record)
+
     def note_repeater_count(self, count: int, now_us: int) -> None:
         self.absences.note_repeater_count(count, now_us)
         self.summarizer.has_counts = self.absences.is_dense
@@ -176,6 +184,7 @@ class Repair:
     def receive_summary(self, item: Summary, reception: Reception, now_us: int) -> None:
         if reception.origin.sender in self._grid.initial_colours:
             self.absences.note_summary(reception.origin.time_us, now_us)
+            self._offer_own_messages(now_us)
         if self.is_relay:
             self.summarizer.note_heard_summary(item, reception.exposure, now_us)
         else:
@@ -189,7 +198,7 @@ class Repair:
             if topic in shared_topics or topic in self._own_topics:
                 part = slice(index, index + range_count)
                 summary = Summary((topic,), item.bounds, item.hashes[part], item.counts[part])
-                self._compare_hashes(summary, reception.origin.salt, now_us)
+                self._compare_hashes(summary, reception.origin, now_us)
 
     def receive_filter(self, item: Filter, reception: Reception, now_us: int) -> None:
         topic, start, end, size_bits, bits = item
@@ -382,29 +391,32 @@ class Repair:
         )
         return True
 
-    def _compare_hashes(self, item: Summary, salt: int, now_us: int) -> None:
+    def _compare_hashes(self, item: Summary, origin: FrameOrigin, now_us: int) -> None:
         if self._is_premature(topic := item.topics[0], now_us):
             return
         found, matches = [], []
         for index, (end, start) in enumerate(pairwise(item.bounds)):
             entries = self.index.list_entries(topic, start, end)
             count = item.counts[index] if item.counts else None
-            is_match = partial(is_range_match, item.hashes[index], count, salt)
-            # The uplink already sends this node's own records.
-            if is_match(entries) or is_match(omit_entries(entries, self._state.unacknowledged)):
+            is_match = partial(is_range_match, item.hashes[index], count, origin.salt)
+            settled = omit_entries(entries, self._state.unacknowledged)  # The uplink sends those.
+            shared = omit_entries(entries, self.overheard)
+            if is_match(entries) or is_match(settled):
                 matches.append((start, end))
+                if origin.sender in self._grid.initial_colours:
+                    self.overheard.note_match(entries)
+            elif count == len(shared) and not self.is_relay and is_match(shared):
+                for record in self.overheard.note_lack(entries):
+                    self._offers.note_overheard_record(record, False, now_us)
             elif (
                 count is None
-                or count >= len(entries)
+                or count >= len(shared)
                 or self._context.rng.random() < SURPLUS_REQUEST_SHARE
             ):
                 expected_count = 0 if self.is_relay else count or 0
                 found.append(Difference(start, end, compute_digest(entries), 0, expected_count))
             elif self.is_relay:  # The other relay then finds the part in which it lacks records.
                 self.summarizer.request_split(topic, start, end)
-            elif is_match(omit_entries(entries, self.overheard)):
-                for record in self.overheard.note_lack(entries):
-                    self._offers.note_overheard_record(record, False, now_us)
         if topic not in ROW_TOPICS and self._is_dense_reader():
             self._merge_differences(topic, found, matches, now_us)
         elif found or not self.is_relay:  # A relay may still differ from a third one.
@@ -429,6 +441,13 @@ class Repair:
             differences = [difference, *self._differences.get(each, [])]
             self._set_differences(each, 0, NEVER_US, differences, now_us)
 
+    def _offer_own_messages(self, now_us: int) -> None:
+        """After an absence, offer those that only the radios which were away too have stored."""
+        if self._is_dense_reader() and now_us < self.absences.ended_us + self._grid.catch_up_us:
+            for key in reversed(self.overheard.list_keys(self._context.address)):
+                if record := self._state.store.get_record(key):
+                    self._offers.add_record(record, now_us)
+
     def _is_dense_reader(self) -> bool:
         has_many_relays = self.absences.is_dense or self._offers.relay_count >= MAX_SPARSE_COUNT
         return has_many_relays and not self.is_relay
@@ -448,7 +467,9 @@ class Repair:
         Changing rows never match. Most owners seem silent to a node that has just returned.
         """
         if topic == ROWS_TOPIC:
-            return now_us < self._state.presence.row_written_us + self._grid.spread_us
+            # Among many relays such a request displaces a report, so a mere pause is not enough.
+            quiet_us = self._grid.spread_us + QUIET_TICK_COUNT * TICK_US * self._is_dense_reader()
+            return now_us < self._state.presence.row_written_us + quiet_us
         return topic == LAST_ROWS_TOPIC and now_us < self.returned_us + self._grid.catch_up_us
 
     def _needs_body(self, requester: Member | None, message: Message) -> bool:
