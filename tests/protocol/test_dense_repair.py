@@ -120,6 +120,13 @@ def test_partly_answered_request_is_repeated_until_the_count_is_reached(
     assert reader.repair.get_due_us() == NEVER_US
 
 
+def test_reader_that_no_relay_hears_sends_its_request_eight_times(ana, relay, reader, topic):
+    relay.merge_records(ana.send_message("#all", "missed"))
+    reader.advance_in_contact(60)
+    reader.receive_summary(relay, topic)
+    assert sum(bool(reader.take_requests()) for _ in range(40)) == 8
+
+
 def test_difference_in_new_records_keeps_an_older_one(ana, cho, relay, reader, topic):
     relay.merge_records(old := ana.send_message("#all", "old"))
     reader.advance_in_contact(600)

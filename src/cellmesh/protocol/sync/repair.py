@@ -77,6 +77,7 @@ SWEEP_RECORD_COUNT = 24  # In an unprompted filter.
 SWEEP_SLACK_COUNT = 8  # Its upper bound is the shortest among a quarter of so many.
 READERS_PER_ROUND = 100  # The readers of a topic spread their requests over time at this rate.
 MAX_REQUEST_COUNT = 3  # For mail, by a radio, without a new summary.
+MAX_COUNTED_REQUEST_COUNT = 8  # The same if a count shows the lack. The later ones are rarer.
 MAX_DIFFERENCE_COUNT = 12  # For one topic. A node keeps the newest.
 # Of the ranges in which a relay has fewer records. It may still have one that this node lacks.
 SURPLUS_REQUEST_SHARE = 1 / 32
@@ -586,14 +587,18 @@ class Repair:
                 # Among few relays windows are mostly idle, and one holds a filter of 70 records.
                 needs_window = is_mail and self._offers.relay_count < MAX_SPARSE_COUNT
             for each in differences[:count] if is_mail and (topic < 0 or not self.is_relay) else ():
-                if each.request_count + 1 < MAX_REQUEST_COUNT:
+                is_counted = 0 < each.expected_count < NEVER_US
+                if each.request_count + 1 < (
+                    MAX_COUNTED_REQUEST_COUNT if is_counted else MAX_REQUEST_COUNT
+                ):
                     repeats.append(each._replace(request_count=each.request_count + 1))
             del differences[:count]
             self._awaited_topics.add(topic)
         if needs_window:
             self.unanswered_count += 1
         elif repeats and not differences:
-            self._topics_due_us[topic] = now_us + self._grid.spread_us
+            excess_count = min(each.request_count for each in repeats) - MAX_REQUEST_COUNT + 1
+            self._topics_due_us[topic] = now_us + self._grid.spread_us * (1 + max(0, excess_count))
         differences[:] = sort_differences(differences + repeats)
         if not differences:
             del self._differences[topic], self._topics_due_us[topic]
