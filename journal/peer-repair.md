@@ -21,3 +21,5 @@ A power of −6 or 6 dBm, or a wait of 6.5 rounds, changes nothing beyond the no
 
 **Wrong guess:** that peers would take the catch-up of wiped and new radios off the turns. Repair's share of them falls only from 24% to 22% on `churn`, and from 30% to 27% on `morning`.
 Vehicles have no peers, and a crew is switched on together, so some radio asks the relays for the same old messages anyway.
+
+Most of these frames collided with each other. [A request now names the peer that answers](repair-in-dense-meshes.md).
