@@ -35,7 +35,7 @@ and varies by about 20% with the random stream. Two throwaway models used the ch
 | [Bulletins take report slots](bug-calls-starve-routine-messages.md#a-polygon-in-a-storm) where those hold a turn | A long polygon in a storm misses 120 s on 6 of 16 seeds, not 10 |
 
 **Cost.** A faster backlog to a large channel causes more requests, since its frames overtake each other in the turns: 500 to 760 in `blackout`'s backlog, against 173. The oldest evidence
-in those runs was 447 to 477 s. The mixed backlog left positions with a p95 of 385 to 415 s, against 385 s. The burst of 440 has a p99 of 580 s, against 524 s; seeds differ by 160 s.
+in those runs was 447 to 477 s. The mixed backlog left positions with a p95 of 385 to 415 s, against 385 s. The burst of 440 has a p99 of 580 s, against 524 s, as the mean of four seeds that differ by 160 s. Its test has 678 s, against 735 s.
 
 ## Tried without gain
 

@@ -30,9 +30,7 @@ BACKLOG_RECORD_COUNT = 8  # Four windows, which is as long as it takes to get a 
 BACKLOG_RECEIPT_COUNT = 3  # A report has room for one receipt, and a window for this many.
 MAX_BUSY_COUNT = 2  # Of the last ten windows. With more, messages are waiting for them.
 LOADED_RETRY_PROBABILITY = 0.6  # Or the senders of one window would meet again after their timeout.
-YIELDING_PROBABILITY = (
-    0.2  # Of receipts and offers, while the senders that a call held up catch up.
-)
+YIELDING_PROBABILITY = 0.2  # Of receipts and offers after a call, which has delayed messages.
 CONTROL_PROBABILITY = 0.5  # Of a claim or a request. One event often gives two nodes one each.
 
 
