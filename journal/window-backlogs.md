@@ -37,6 +37,19 @@ and varies by about 20% with the random stream. Two throwaway models used the ch
 **Cost.** A faster backlog to a large channel causes more requests, since its frames overtake each other in the turns: 500 to 760 in `blackout`'s backlog, against 173. The oldest evidence
 in those runs was 447 to 477 s. The mixed backlog left positions with a p95 of 385 to 415 s, against 385 s. The burst of 440 has a p99 of 580 s, against 524 s, as the mean of four seeds that differ by 160 s. Its test has 678 s, against 735 s.
 
+The wait first began at 6 senders in 8 rounds, which 37% of `millbrook`'s messages meet. On 8 seeds, a build with that and others' changes had an acknowledgement p99 of 23.9 s, against 20.8 s.
+It now begins at 8 senders, which 17% meet; that gain was not measured alone. `surge`'s heaviest minutes then had a p99 of 86 to 149 s, and from 9 senders 110 to 180 s.
+
+## Whole runs
+
+Seeds 1 to 3, on builds in between that also had others' changes. None had a false gone report.
+
+| Message p99 (s) | `74443c7`, worst | Now | Mark |
+|---|---|---|---|
+| `surge` | 234 | 80 to 102 | 60 |
+| `blackout` | 128 | 83, 85 and 161; seed 2 also had 117 | 90 |
+| `mayday` | 502 | 376 to 417 | 180 |
+
 ## Tried without gain
 
 | Option | Result |

@@ -41,9 +41,9 @@ class Sender:
         self.window.note_echo(message, self.node.now_us)
         self.node.state.note_held_elsewhere(message)
 
-    def hear_many_senders(self, template: Message):
+    def hear_many_senders(self, template: Message, sender_count=SENDER_COUNT_RANGE[1]):
         """The store dates a message by its key, so all these count as new."""
-        for owner in range(100, 100 + SENDER_COUNT_RANGE[1]):
+        for owner in range(100, 100 + sender_count):
             message = template._replace(owner=owner)
             self.node.state.store._sent_us[message.key] = self.node.now_us
             self.window.note_record(message, self.node.now_us)
@@ -123,6 +123,12 @@ def test_turn_of_the_nearest_repeater_ends_the_wait(sender, margin_offset_db, ex
     turn_us = sender.node.now_us + sender.grid.round_us // 2
     sender.window.note_turn(STRONG_MARGIN_DB + margin_offset_db, turn_us)
     assert count_rounds_to_retry(sender) == expected_count
+
+
+def test_usual_traffic_of_a_large_mesh_delays_no_retry(sender):
+    sender.hear_many_senders(sender.node.send_message("#all", "leaving now"), sender_count=7)
+    sender.window.calls.margin_db = STRONG_MARGIN_DB
+    assert sender.play_round() and sender.play_round()
 
 
 def test_load_leaves_the_backoff_of_a_short_lap_unchanged(sender, monkeypatch):

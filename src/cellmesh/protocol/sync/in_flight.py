@@ -14,7 +14,7 @@ from cellmesh.protocol.core.records import Key, Message, Record
 
 LOAD_ROUNDS = 8  # The senders whose new messages arrive in this many rounds measure the load.
 # A retry's timeout grows from 0 to a lap over both of these ranges, and the shorter one applies.
-SENDER_COUNT_RANGE = (4, 12)
+SENDER_COUNT_RANGE = (7, 12)  # A usual minute has fewer, and there a quick repeat gets an echo.
 MARGIN_RANGE_DB = (15, 40)  # A weak frame is more often lost, and its repeat drowns fewer others.
 MIN_LOADED_ROUNDS = 1.5  # Under load, even the weakest sender skips a window.
 
