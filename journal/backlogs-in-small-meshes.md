@@ -53,6 +53,28 @@ The live audit still failed then, on a draw in which the busiest sender is also 
 | No borrowed turns there, except for an own backlog | 27, and 40 in a second run | 27, and 98 | 2, and 25 |
 | The own backlog first, without acknowledgements; 8 seeds | 10 | 12 | 1 |
 
+**The live audit,** one run each on an overloaded machine, which dropped 1 to 4% of the frames:
+
+| Seed | Deliveries missing after 120 s: before, after | After 600 s | Pairs of a call and a reader |
+|---|---|---|---|
+| 1 | 327, 30 | 5, 0 | 4, 0 |
+| 2 | 307, 156 | 65, **1** | 2, 0 |
+| 3 | 209, 64 | 12, 0 | 2, 0 |
+
+One more run of seed 2 before the changes had no violation, so three runs decide little. Two replays of the record that failed had delivered everything after 590 s.
+They show up to twelve radios relaying for three minutes after the last heal, some of them to pass on a silent owner's row. Not tried: no such lease under a repeater of a small mesh.
+
+**The fault search,** on fresh seeds from 9800000, against `74443c7`. The other changes of the day are included. Each cell has the figure before and after.
+
+| Cases | Failed | Did not converge | With a wrong answer |
+|---|---|---|---|
+| 10 medium | 9, 6 | 3, 2 | 1, 0 |
+| 15 small | 4, 4 | 2, 2 | 1, 1 |
+| 30 small, `--fire-day --roster` | 7, 7 | 4, 3 | 0, 0 |
+| 50 tiny, `--fire-day --roster` | 5, 4 | 1, 1 | 0, 1 |
+
+These runs had no extension, so they count no stall. In the small ones, the geometric mean of the median delay rose by 30%, which is not traced.
+
 ## Rejected
 
 | Option | Result |
