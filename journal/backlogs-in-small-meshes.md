@@ -61,8 +61,11 @@ The live audit still failed then, on a draw in which the busiest sender is also 
 | 2 | 307, 156 | 65, **1** | 2, 0 |
 | 3 | 209, 64 | 12, 0 | 2, 0 |
 
-One more run of seed 2 before the changes had no violation, so three runs decide little. Two replays of the record that failed had delivered everything after 590 s.
+Seed 2 passed in a later run that dropped 2 frames, but it also passed in one more run before the changes, so single runs decide little. Two replays of the record that failed had delivered everything after 590 s.
 They show up to twelve radios relaying for three minutes after the last heal, some of them to pass on a silent owner's row. Not tried: no such lease under a repeater of a small mesh.
+
+**Perhaps a cost.** In five runs with these rules, five stopping radios had their last status announced as missing, against one in four runs before. The three that we looked at were still pending at the stop.
+Fewer radios now relay and acknowledge, but other rules changed too, and this is not traced.
 
 **The fault search,** on fresh seeds from 9800000, against `74443c7`. The other changes of the day are included. Each cell has the figure before and after.
 
