@@ -72,11 +72,13 @@ so a week of `millbrook` would take hours. Radios that had missed 250 to 270 mes
 ## What failed
 
 - **Requesting an absence after any difference.** At a cold start every radio lacks some cell. 6,500 filters followed, and the map filled 150 s later.
-- **Peer frames in the window alone.** Two uplinks in five then overlapped one, against one in 26, and `millbrook`'s message p99 was 28 to 32 s against 27 to 29.
+- **Peer frames in the window alone.** Two uplinks in five then overlapped one, against one in 26, and 6 to 8 of 416 first sends were lost instead of 5. Over eight seeds the message p99 was 31.0 s with them and 30.8 s in 0.6.0, so the harm is not proven.
 - **An idle window for every overdue request.** It converged 100 s sooner, but each radio hears few of the others' windows: `mayday` had 490 requests in 63 windows, and a p99 of 688 s.
 - **Summaries of large channels in every turn,** paid for by rarer old ones. Late first summaries fell from 14% to 7%, but one delivery that missed them all took 537 s.
 - **A relay with more records summarized the whole topic.** A wiped repeater then found its last record after an hour.
-- **Rare filters from a radio that holds more** stranded a returned crew's messages for up to 16 minutes. A model tester found it. Offering them takes 366 to 390 s on three seeds, against 387 to 571 s in 0.6.0, but 780 s on a fourth, against 446 s.
+- **Rare filters from a radio that holds more** stranded a returned crew's messages for up to 16 minutes. A model tester found it. With the offers, the slowest of five seeds take 388 to 603 s, against 387 to 571 s in 0.6.0.
+  Two first versions still failed: a crew mate's matching summary ended the offer, and the offer and the request for the absence expired while the radio was still relaying.
+  Such a crew relays for up to 5 minutes after its return, in turns that almost no repeater receives. That is the rest of this tail.
 - **Cells from peers hid missing proofs.** A restarted reader held the telemetry, matched the summaries and could not show it. Its hashes now omit such rows.
 - **Relays that compare each channel, answers ranked by their readers, and a shorter random delay of requests** changed nothing beyond the noise after a heal.
 

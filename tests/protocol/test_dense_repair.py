@@ -137,8 +137,9 @@ def test_difference_in_new_records_keeps_an_older_one(ana, cho, relay, reader, t
     assert is_requested(old, reader.take_requests(), relay)
 
 
+@pytest.mark.parametrize("is_relay_at_first", [False, True])
 def test_returned_reader_requests_all_its_topics_after_one_summary(
-    ana, cho, relay, reader, topic, timeline
+    ana, cho, relay, reader, topic, timeline, is_relay_at_first
 ):
     timeline.advance(100)
     messages = [ana.send_message(recipient, "text") for recipient in ("#crew", "ben")]
@@ -146,7 +147,11 @@ def test_returned_reader_requests_all_its_topics_after_one_summary(
     timeline.advance(500)
     relay.merge_records(cho.send_message("#all", "text"))
     timeline.advance(60)
+    reader.repair.set_role(is_relay_at_first, reader.stack.now_us)
     reader.receive_summary(relay, topic, is_recent=True)
+    if is_relay_at_first:
+        reader.repair.set_role(False, reader.stack.now_us)
+        reader.receive_summary(relay, ALL_TOPIC)
     requests = reader.take_requests()
     assert all(is_requested(each, requests, relay) for each in (*messages, status))
 

@@ -9,6 +9,7 @@ from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.core.clock import MIN_CLOCK_US, MeshClock
+from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.sync.differences import Difference, KeyRange
 from cellmesh.protocol.sync.index import choose_bound
 from cellmesh.protocol.wire.frames import SUBSECOND_KEY_BITS
@@ -23,6 +24,7 @@ class Absences:
         self._min_duration_us = MIN_ABSENCE_LAPS * grid.turn_interval_us
         self._summary_us = clock.stored_us  # The mesh time of the last summary or sync.
         self._missed_range: KeyRange | None = None
+        self._is_mail_missing = False
         self.ended_us = 0  # When the last absence did.
         self.is_dense = False  # This node hears many repeaters, or did before an absence.
 
@@ -45,10 +47,14 @@ class Absences:
         is_count_low = is_absent or now_us < self.ended_us + self._min_duration_us
         self.is_dense = count > MAX_SPARSE_COUNT or (self.is_dense and is_count_low)
 
-    def take_missed_range(self, found: list[Difference], now_us: int) -> KeyRange | None:
-        """Return the keys of the last absence, once, if one of `found` has some of them."""
-        missed = self._missed_range
-        if missed is None or not any(each.overlaps_range(*missed) for each in found):
+    def note_differences(self, found: list[Difference]) -> None:
+        """Take those of a topic of mail."""
+        if missed := self._missed_range:
+            self._is_mail_missing |= any(each.overlaps_range(*missed) for each in found)
+
+    def take_missed_range(self, now_us: int) -> KeyRange | None:
+        """Return the keys of the last absence, once, if mail of that time was seen missing."""
+        if not self._is_mail_missing:
             return None
-        self._missed_range = None
-        return missed if now_us < self.ended_us + self._grid.catch_up_us else None
+        missed, self._missed_range, self._is_mail_missing = self._missed_range, None, False
+        return missed if now_us < self.ended_us + GONE_TIMEOUT_US else None

@@ -200,6 +200,8 @@ class Repair:
                 part = slice(index, index + range_count)
                 summary = Summary((topic,), item.bounds, item.hashes[part], item.counts[part])
                 self._compare_hashes(summary, reception.origin, now_us)
+        if self._is_dense_reader():  # A radio that was cut off may first relay for minutes.
+            self._request_absence(now_us)
 
     def receive_filter(self, item: Filter, reception: Reception, now_us: int) -> None:
         topic, start, end, size_bits, bits = item
@@ -418,6 +420,8 @@ class Repair:
                 found.append(Difference(start, end, compute_digest(entries), 0, expected_count))
             elif self.is_relay:  # The other relay then finds the part in which it lacks records.
                 self.summarizer.request_split(topic, start, end)
+        if topic >= 0:
+            self.absences.note_differences(found)
         if topic not in ROW_TOPICS and self._is_dense_reader():
             self._merge_differences(topic, found, matches, now_us)
         elif found or not self.is_relay:  # A relay may still differ from a third one.
@@ -430,7 +434,9 @@ class Repair:
         self.need_count += topic >= 0 and bool(found) and not known
         merged = merge_differences(self.index, topic, known, found, matches)
         self._set_differences(topic, 0, NEVER_US, merged, now_us)
-        if topic < 0 or (missed := self.absences.take_missed_range(found, now_us)) is None:
+
+    def _request_absence(self, now_us: int) -> None:
+        if (missed := self.absences.take_missed_range(now_us)) is None:
             return
         self.need_count += 1
         for each in (*self._own_topics, CELLS_TOPIC):
@@ -444,7 +450,7 @@ class Repair:
 
     def _offer_own_messages(self, now_us: int) -> None:
         """After an absence, offer those that only the radios which were away too have stored."""
-        if self._is_dense_reader() and now_us < self.absences.ended_us + self._grid.catch_up_us:
+        if self._is_dense_reader() and now_us < self.absences.ended_us + GONE_TIMEOUT_US:
             for key in reversed(self.overheard.list_keys(self._context.address)):
                 if record := self._state.store.get_record(key):
                     self._offers.add_record(record, now_us)
