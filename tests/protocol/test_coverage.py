@@ -146,19 +146,3 @@ def test_position_that_has_lasted_goes_before_an_equally_exposed_new_one(relay, 
     proof = create_fix(30, 0, 4, stamp_tick=1)
     selector.note_rows([proof], [proof], 0, 0)
     assert selector.list_rows(1, 0)[0][0].address == 30
-
-
-@pytest.mark.parametrize(("is_measured", "expected_address"), [(False, 20), (True, 30)])
-def test_missed_fixes_outweigh_fewer_unsent_ones_only_on_flat_ground(
-    relay, coverage, is_measured, expected_address
-):
-    coverage.is_measured = is_measured
-    selector = RowSelector(relay.context, relay.grid, relay.state, coverage)
-    relay.state.note_alive([20, 30], 0, 0)
-    late_tick = 1 + 8 * relay.grid.cycle_us // (TICK_MS * 1_000)
-    for address, ticks in ((20, [1, late_tick]), (30, range(late_tick - 3, late_tick + 1))):
-        for tick in ticks:
-            rows = [create_fix(address, tick, tick)]
-            selector.note_rows(rows, rows, 0, 0)
-    fixes = [row.address for row in selector.list_rows(6, 0)[0]]
-    assert fixes[0] == expected_address

@@ -38,7 +38,6 @@ STILL_WEIGHT = 0.35  # The same for an unchanged position, while a reader has ju
 NEIGHBOUR_GAIN = 1.6  # A row beside another costs half as much, so it may go along with that one.
 AGEING_FACTOR = 0.5  # Applies over a cycle, by which time a row is about to be replaced.
 MAX_FIRST_LIFETIME = 2.0  # The most that the age of a position adds to its lag when it is new.
-MEASURED_OVERDUE_WEIGHT = 0.2  # On terrain, readers get many fixes that their repeater misses.
 REQUESTED_LAG = 0.5
 ECHO_LAG = 0.3  # Of a repeated report. One send takes it to about `DUE_LAG`.
 ECHO_EXPOSURE = 0.3  # The owner has probably heard such a turn too.
@@ -63,7 +62,6 @@ class RowSelector:
         self._address = context.address
         self._grid = grid
         self._state = state
-        self._coverage = coverage
         self._spread = RowSpread(coverage)
         self._lags = [[DUE_LAG] * MAX_NODE_COUNT for _ in Form]
         self._min_heartbeat_lags = np.zeros(MAX_NODE_COUNT)
@@ -240,8 +238,7 @@ class RowSelector:
             if position:
                 previous = self._positions[address]
                 interval_us = _get_interval_us(previous, position) if previous else now_us
-                weight = MEASURED_OVERDUE_WEIGHT if previous and self._coverage.is_measured else 1
-                fix_lags[address] += weight * self._count_overdue_cycles(interval_us, 1)
+                fix_lags[address] += self._count_overdue_cycles(interval_us, 1)
             if telemetry:
                 previous = self._telemetry[address]
                 interval_us = _get_interval_us(previous, telemetry) if previous else now_us
