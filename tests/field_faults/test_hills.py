@@ -8,7 +8,6 @@ import pyarrow.parquet
 import pytest
 
 from cellmesh.scenario.bundled import EXAMPLES_DIRECTORY
-from cellmesh.scenario.limits import MIN_TX_POWER_DBM
 from cellmesh.scenario.loading import load_scenario
 from cellmesh.simulation.runner import run_scenario
 from cellmesh.simulation.setup import RunSetup
@@ -39,26 +38,14 @@ def compute_turn_share(run_directory, senders, start_s, end_s):
 
 
 @pytest.fixture(scope="module")
-def directory(tmp_path_factory):
-    return tmp_path_factory.mktemp("hills")
-
-
-@pytest.fixture(scope="module")
-def summary(directory):
-    return run_valley(directory)
+def summary(tmp_path_factory):
+    return run_valley(tmp_path_factory.mktemp("hills"))
 
 
 def test_crew_that_hears_one_repeater_reports_no_running_radio_gone(summary):
     keys = ("false_gone_count", "late_gone_count", "safety_violation_count")
     assert [summary[key] for key in keys] == [0, 0, 0]
     assert summary["message_delivery_ratio"] == 1
-
-
-@pytest.mark.usefixtures("summary")
-def test_radios_report_at_full_power_and_ask_their_peers_at_the_lowest(directory):
-    filters = [("sender", ">=", 40), ("start_us", ">", 600_000_000)]
-    frames = pyarrow.parquet.read_table(directory / "run/history/frames.parquet", filters=filters)
-    assert set(frames["tx_power_dbm"].to_pylist()) == {MIN_TX_POWER_DBM, 22}
 
 
 def test_bridges_get_more_turns_which_pass_to_the_others_when_they_crash(tmp_path):

@@ -301,8 +301,6 @@ class Gossip:
         is_quiet = not is_dense and backbone.is_leaf(now_us)
         repair.set_role(backbone.is_relay and not (is_leaf or is_quiet), now_us)
         self._peers.is_enabled = repair.absences.is_dense and not repair.is_relay
-        if self._turns.links.are_published():
-            self._peers.note_terrain()
         if not self._backbone.is_relay:
             self.relay, self._window.are_turns_lost = None, False
         elif self.relay is None:
@@ -402,9 +400,7 @@ class Gossip:
         message_ids = self._fragmenter.list_message_ids(body.items)
         self._window.calls.note_sent_items(body.items)
         is_shared = activity is Activity.REPORT and Route not in map(type, body.items)
-        # On terrain nearly all radios have a high margin, so none would gain from a lower power.
-        may_back_off = is_shared and not self._turns.links.are_published()
-        backoff_db = self._backbone.compute_backoff_db(now_us) if may_back_off else 0
+        backoff_db = self._backbone.compute_backoff_db(now_us) if is_shared else 0
         if activity is Activity.PEER_FRAME:
             backoff_db = self._peers.backoff_db
         transmission = self._framer.create_transmission(frame, slot, message_ids, backoff_db)

@@ -23,7 +23,6 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Filter, LivenessSet, PeerMarker, Update
 
 PEER_POWER_DBM = 0
-TERRAIN_PEER_POWER_DBM = -9  # The modem's minimum. In line of sight, 0 dBm jams weak senders.
 PEER_MARGIN_DB = 15  # Of a peer frame, which has to outweigh the reports of distant radios.
 PEER_TIMEOUT_CYCLES = 2
 RESPONDER_COUNT = 3  # Every other request names one of the strongest peers, in rotation.
@@ -63,9 +62,6 @@ class PeerRepair:
         self._need_count = 0  # That of `repair`, at the last request.
         self._responder: int | None = None  # The peer that has answered the last request.
         self._retry_us = 0
-
-    def note_terrain(self) -> None:
-        self.backoff_db = self._context.provisioning.max_tx_power_dbm - TERRAIN_PEER_POWER_DBM
 
     def note_sender(self, sender: int, margin_db: float, now_us: int) -> None:
         """Take a frame that was sent at full power."""
