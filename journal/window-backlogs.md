@@ -47,7 +47,7 @@ Seeds 1 to 3, on builds in between that also had others' changes. None had a fal
 | Message p99 (s) | `74443c7`, worst | Now | Mark |
 |---|---|---|---|
 | `surge` | 234 | 80 to 102 | 60 |
-| `blackout` | 128 | 83, 85 and 161; seed 2 also had 117 | 90 |
+| `blackout` | 128 | 83, 85 and 161; on later builds 117 and 120 | 90 |
 | `mayday` | 502 | 376 to 417 | 180 |
 
 ## Tried without gain
