@@ -2,13 +2,18 @@
 
 import pytest
 
+from cellmesh.protocol.access.coverage import Coverage
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.recipients import get_channel_code
+from cellmesh.protocol.core.records import TELEMETRY
+from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.sync.offers import Offers
 from cellmesh.protocol.sync.repair import Reception, Repair
-from cellmesh.protocol.wire.frames import CELLS_TOPIC, Filter, Summary
+from cellmesh.protocol.sync.row_selection import RowSelector
+from cellmesh.protocol.values import pack_telemetry
+from cellmesh.protocol.wire.frames import ALL_TOPIC, CELLS_TOPIC, Filter, Summary
 
 REPEATER_COUNT = 12
 
@@ -115,6 +120,13 @@ def test_partly_answered_request_is_repeated_until_the_count_is_reached(
     assert reader.repair.get_due_us() == NEVER_US
 
 
+def test_reader_that_no_relay_hears_sends_its_request_eight_times(ana, relay, reader, topic):
+    relay.merge_records(ana.send_message("#all", "missed"))
+    reader.advance_in_contact(60)
+    reader.receive_summary(relay, topic)
+    assert sum(bool(reader.take_requests()) for _ in range(40)) == 8
+
+
 def test_difference_in_new_records_keeps_an_older_one(ana, cho, relay, reader, topic):
     relay.merge_records(old := ana.send_message("#all", "old"))
     reader.advance_in_contact(600)
@@ -174,6 +186,22 @@ def test_overheard_message_is_offered_only_if_the_summaries_lack_it(
     assert reader.offers.list_records() == [overheard] * (not is_held_by_relay)
 
 
+@pytest.mark.parametrize("is_stored_by_repeater", [False, True])
+def test_returned_radio_offers_what_only_a_radio_has_acknowledged(
+    cho, relay, reader, timeline, is_stored_by_repeater
+):
+    message = reader.stack.send_acknowledged_message("#all", "from the canyon")
+    reader.merge_records()
+    (holder := DenseNode(cho, is_relay=True)).merge_records(message)
+    reader.repair.note_copy(message, cho.address, True)
+    if is_stored_by_repeater:
+        reader.repair.note_copy(message, relay.stack.address, False)
+    timeline.advance(600)
+    reader.receive_summary(holder, message.recipient)
+    reader.receive_summary(relay, CELLS_TOPIC)
+    assert reader.offers.list_records() == [message] * (not is_stored_by_repeater)
+
+
 def test_summary_that_ends_before_a_new_message_does_not_postpone_the_next(ana, relay, topic):
     summarizer, stack = relay.repair.summarizer, relay.stack
     relay.merge_records(ana.send_message("#all", "text"))
@@ -182,3 +210,28 @@ def test_summary_that_ends_before_a_new_message_does_not_postpone_the_next(ana, 
         body = stack.create_body(now_us=stack.now_us)
         summarizer.add_recent_summary(body, [topic], stack.now_us + SECOND_US)
         assert [item.counts for item in body.items] == [(0,)]
+
+
+@pytest.mark.parametrize(("quiet_s", "expected"), [(0, Form.FIX), (120, Form.FULL)])
+def test_telemetry_goes_before_a_position_once_no_cell_is_written(
+    ana, ben, ridge, quiet_s, expected
+):
+    coverage = Coverage(ridge.context, ridge.grid, ridge.state.store)
+    selector = RowSelector(ridge.context, ridge.grid, ridge.state, coverage)
+    ridge.timeline.advance(60)
+    ana.write_position(45.1)
+    ben.state.write_cell(TELEMETRY, pack_telemetry(50, 20), ben.now_us)
+    rows = [ana.state.get_row(ana.address, Form.FIX, ana.now_us)]
+    rows.append(ben.state.get_row(ben.address, Form.FULL, ben.now_us))
+    selector.note_rows(rows, ridge.state.merge_rows(rows, ridge.now_us), 0, ridge.now_us)
+    ridge.timeline.advance(quiet_s)
+    assert selector.list_rows(1, ridge.now_us)[0][0].form is expected
+
+
+def test_relay_summarizes_the_range_in_which_another_has_fewer_records(ana, cho, relay):
+    holder = DenseNode(cho, is_relay=True)
+    holder.merge_records(ana.send_message("#all", "text"))
+    holder.advance_in_contact(60)
+    holder.receive_summary(relay, ALL_TOPIC)
+    holder.repair.summarizer.add_splits(body := cho.create_body(now_us=cho.now_us), 0)
+    assert [(item.topics, item.counts) for item in body.items] == [((ALL_TOPIC,), (1,))]
