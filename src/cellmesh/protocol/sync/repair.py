@@ -77,9 +77,11 @@ SWEEP_RECORD_COUNT = 24  # In an unprompted filter.
 SWEEP_SLACK_COUNT = 8  # Its upper bound is the shortest among a quarter of so many.
 READERS_PER_ROUND = 100  # The readers of a topic spread their requests over time at this rate.
 MAX_REQUEST_COUNT = 3  # For mail, by a radio, without a new summary.
+MAX_COUNTED_REQUEST_COUNT = 8  # The same if a count shows the lack. The later ones are rarer.
 MAX_DIFFERENCE_COUNT = 12  # For one topic. A node keeps the newest.
 # Of the ranges in which a relay has fewer records. It may still have one that this node lacks.
 SURPLUS_REQUEST_SHARE = 1 / 32
+QUIET_TICK_COUNT = 3  # Longer than between two writes of telemetry.
 FORWARDING_LAPS = 3  # A neighbour has repeated a request by then.
 MAX_REQUEST_INTERVAL_LAPS = 64  # For a message that only delays messages for other nodes.
 
@@ -145,16 +147,24 @@ class Repair:
         if isinstance(new, Message) and new.owner != self._context.address:
             self._plan_request(new, now_us)
 
+    def note_copy(self, record: Record, sender: int, is_new: bool) -> None:
+        """Take a record of a full-power frame, or an own one that `sender` has acknowledged."""
+        if sender in self._grid.initial_colours:
+            self.overheard.remove_record(record)
+        elif is_new and not self._context.is_repeater:
+            self.overheard.add_record(record)
+
     def note_repeater_count(self, count: int, now_us: int) -> None:
         self.absences.note_repeater_count(count, now_us)
         self.summarizer.has_counts = self.absences.is_dense
 
     def has_peer_requests(self) -> bool:
-        return bool(self._requests_due_us or self._differences.keys() - ROW_TOPICS)
+        return bool(self._requests_due_us or self._differences.keys() - {LAST_ROWS_TOPIC})
 
     def set_role(self, is_relay: bool, now_us: int) -> None:
         """A relay wants every message, because it passes them on."""
         is_new_relay, self.is_relay = is_relay and not self.is_relay, is_relay
+        self.index.needs_proof = self.absences.is_dense and not is_relay
         for record in self._offers.list_records() if is_new_relay else ():
             self.custody.add_record(record)
         for sender in self._state.store.rings if is_new_relay else ():
@@ -175,6 +185,7 @@ class Repair:
     def receive_summary(self, item: Summary, reception: Reception, now_us: int) -> None:
         if reception.origin.sender in self._grid.initial_colours:
             self.absences.note_summary(reception.origin.time_us, now_us)
+            self._offer_own_messages(now_us)
         if self.is_relay:
             self.summarizer.note_heard_summary(item, reception.exposure, now_us)
         else:
@@ -188,7 +199,7 @@ class Repair:
             if topic in shared_topics or topic in self._own_topics:
                 part = slice(index, index + range_count)
                 summary = Summary((topic,), item.bounds, item.hashes[part], item.counts[part])
-                self._compare_hashes(summary, reception.origin.salt, now_us)
+                self._compare_hashes(summary, reception.origin, now_us)
 
     def receive_filter(self, item: Filter, reception: Reception, now_us: int) -> None:
         topic, start, end, size_bits, bits = item
@@ -305,16 +316,20 @@ class Repair:
                 self._add_filters(body, topic, reserved_bits, now_us)
         self.unanswered_count += len(body.items) > item_count
 
-    def add_peer_requests(self, body: FrameBody) -> None:
-        """Add the requests for all known differences in records, which stay due for the relays."""
+    def add_peer_requests(self, body: FrameBody) -> bool:
+        """Add those for all known differences; return whether all fit. They stay due for relays."""
+        is_complete = True
         for sender in self._requests_due_us:
             requests = self._state.list_missing_messages(sender, False)
             for item in self._list_chain_requests(sender, requests):
-                body.add_item(item)
-        for topic in sorted(self._differences.keys() - ROW_TOPICS, reverse=True):
+                is_complete &= body.add_item(item)
+        for topic in sorted(self._differences.keys() - {LAST_ROWS_TOPIC}, reverse=True):
             differences = self._list_unresolved_differences(topic)
             while differences:
-                del differences[: self._add_joint_filter(body, topic, differences, 0, 0) or 1]
+                count = self._add_joint_filter(body, topic, differences, 0, 0)
+                is_complete &= count > 0
+                del differences[: count or 1]
+        return is_complete
 
     def list_peer_answers(
         self, item: Filter | MissingMessages, origin: FrameOrigin
@@ -377,29 +392,32 @@ class Repair:
         )
         return True
 
-    def _compare_hashes(self, item: Summary, salt: int, now_us: int) -> None:
+    def _compare_hashes(self, item: Summary, origin: FrameOrigin, now_us: int) -> None:
         if self._is_premature(topic := item.topics[0], now_us):
             return
         found, matches = [], []
         for index, (end, start) in enumerate(pairwise(item.bounds)):
             entries = self.index.list_entries(topic, start, end)
             count = item.counts[index] if item.counts else None
-            is_match = partial(is_range_match, item.hashes[index], count, salt)
-            # The uplink already sends this node's own records.
-            if is_match(entries) or is_match(omit_entries(entries, self._state.unacknowledged)):
+            is_match = partial(is_range_match, item.hashes[index], count, origin.salt)
+            settled = omit_entries(entries, self._state.unacknowledged)  # The uplink sends those.
+            shared = omit_entries(entries, self.overheard)
+            if is_match(entries) or is_match(settled):
                 matches.append((start, end))
+                if origin.sender in self._grid.initial_colours:
+                    self.overheard.note_match(entries)
+            elif count == len(shared) and not self.is_relay and is_match(shared):
+                for record in self.overheard.note_lack(entries):
+                    self._offers.note_overheard_record(record, False, now_us)
             elif (
                 count is None
-                or count >= len(entries)
+                or count >= len(shared)
                 or self._context.rng.random() < SURPLUS_REQUEST_SHARE
             ):
                 expected_count = 0 if self.is_relay else count or 0
                 found.append(Difference(start, end, compute_digest(entries), 0, expected_count))
-            elif self.is_relay:
-                self.summarizer.note_need(topic, True, now_us)
-            elif is_match(omit_entries(entries, self.overheard)):
-                for record in self.overheard.note_lack(entries):
-                    self._offers.note_overheard_record(record, False, now_us)
+            elif self.is_relay:  # The other relay then finds the part in which it lacks records.
+                self.summarizer.request_split(topic, start, end)
         if topic not in ROW_TOPICS and self._is_dense_reader():
             self._merge_differences(topic, found, matches, now_us)
         elif found or not self.is_relay:  # A relay may still differ from a third one.
@@ -424,6 +442,13 @@ class Repair:
             differences = [difference, *self._differences.get(each, [])]
             self._set_differences(each, 0, NEVER_US, differences, now_us)
 
+    def _offer_own_messages(self, now_us: int) -> None:
+        """After an absence, offer those that only the radios which were away too have stored."""
+        if self._is_dense_reader() and now_us < self.absences.ended_us + self._grid.catch_up_us:
+            for key in reversed(self.overheard.list_keys(self._context.address)):
+                if record := self._state.store.get_record(key):
+                    self._offers.add_record(record, now_us)
+
     def _is_dense_reader(self) -> bool:
         has_many_relays = self.absences.is_dense or self._offers.relay_count >= MAX_SPARSE_COUNT
         return has_many_relays and not self.is_relay
@@ -433,6 +458,8 @@ class Repair:
 
     def _is_mail(self, topic: int) -> bool:
         """Return whether a radio repeats its requests for `topic`, and may take a window."""
+        if topic == ROWS_TOPIC:  # No later row replaces a lost one.
+            return self.absences.is_dense
         return topic >= 0 or (topic == CELLS_TOPIC and self._grid.is_small)
 
     def _is_premature(self, topic: int, now_us: int) -> bool:
@@ -441,7 +468,9 @@ class Repair:
         Changing rows never match. Most owners seem silent to a node that has just returned.
         """
         if topic == ROWS_TOPIC:
-            return now_us < self._state.presence.row_written_us + self._grid.spread_us
+            # Among many relays such a request displaces a report, so a mere pause is not enough.
+            quiet_us = self._grid.spread_us + QUIET_TICK_COUNT * TICK_US * self._is_dense_reader()
+            return now_us < self._state.presence.row_written_us + quiet_us
         return topic == LAST_ROWS_TOPIC and now_us < self.returned_us + self._grid.catch_up_us
 
     def _needs_body(self, requester: Member | None, message: Message) -> bool:
@@ -558,14 +587,18 @@ class Repair:
                 # Among few relays windows are mostly idle, and one holds a filter of 70 records.
                 needs_window = is_mail and self._offers.relay_count < MAX_SPARSE_COUNT
             for each in differences[:count] if is_mail and (topic < 0 or not self.is_relay) else ():
-                if each.request_count + 1 < MAX_REQUEST_COUNT:
+                is_counted = 0 < each.expected_count < NEVER_US
+                if each.request_count + 1 < (
+                    MAX_COUNTED_REQUEST_COUNT if is_counted else MAX_REQUEST_COUNT
+                ):
                     repeats.append(each._replace(request_count=each.request_count + 1))
             del differences[:count]
             self._awaited_topics.add(topic)
         if needs_window:
             self.unanswered_count += 1
         elif repeats and not differences:
-            self._topics_due_us[topic] = now_us + self._grid.spread_us
+            excess_count = min(each.request_count for each in repeats) - MAX_REQUEST_COUNT + 1
+            self._topics_due_us[topic] = now_us + self._grid.spread_us * (1 + max(0, excess_count))
         differences[:] = sort_differences(differences + repeats)
         if not differences:
             del self._differences[topic], self._topics_due_us[topic]
