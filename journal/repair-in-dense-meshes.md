@@ -49,7 +49,7 @@ Whole runs, on the scenario's own seed unless seeds are named. The later rows in
 
 | | 0.6.0 | Counts, differences, absences, named peer (`f07239ed`) | With the rules for quiet and windows |
 |---|---|---|---|
-| `millbrook` 1, 2, 3: slowest delivery (s) | 246, 219, never | 155, 190, 138 | MILL |
+| `millbrook` 1, 2, 3: slowest delivery (s) | 246, 219, never | 155, 190, 138 | Not run whole |
 | `churn`: catch-up p99 (s) | 723 | 368 | 414 |
 | `settle`: catch-up p99 (s) | 971 | 224; seeds 1 and 2: 274, 383 | 311 |
 | `blackout`: catch-up p99 (s) | 323 | Seeds 1 to 3: 275, 305, 267 | 196 |
@@ -72,7 +72,8 @@ so a week of `millbrook` would take hours. Radios that had missed 250 to 270 mes
 ## What failed
 
 - **Requesting an absence after any difference.** At a cold start every radio lacks some cell. 6,500 filters followed, and the map filled 150 s later.
-- **Peer frames in the window alone.** Two uplinks in five then overlapped one, against one in 26, and 6 to 8 of 416 first sends were lost instead of 5. Over eight seeds the message p99 was 31.0 s with them and 30.8 s in 0.6.0, so the harm is not proven.
+- **Keeping short peer frames out of the window.** Two uplinks in five overlap a peer frame, against one in 26 in 0.6.0, so requests were moved to the second report slot, and answers to the first.
+  `millbrook`'s message p99 stayed at 31 to 32 s, and deliveries over 60 s rose from 64 to 87 to between 112 and 138, with a slowest of 183 to 208 s. Over eight seeds, the p99 is 31.0 s with the window and 30.8 s in 0.6.0.
 - **An idle window for every overdue request.** It converged 100 s sooner, but each radio hears few of the others' windows: `mayday` had 490 requests in 63 windows, and a p99 of 688 s.
 - **Summaries of large channels in every turn,** paid for by rarer old ones. Late first summaries fell from 14% to 7%, but one delivery that missed them all took 537 s.
 - **A relay with more records summarized the whole topic.** A wiped repeater then found its last record after an hour.

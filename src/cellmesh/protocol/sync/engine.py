@@ -372,9 +372,7 @@ class Gossip:
             frame = self._build_call(slot, slot_count, now_us)
         elif activity is Activity.PEER_FRAME:
             window = grid.find_slot(SlotKind.WINDOW, slot)
-            frame = self._framer.create_frame(
-                slot, False, slot_count := self._peers.count_slots(slot)
-            )
+            frame = self._framer.create_frame(slot, False, slot_count := window - slot + 1)
             is_free = min(self._slots.values(), default=0) >= slot + slot_count
             is_free &= not self._is_window_reserved(window, now_us)
             if not (

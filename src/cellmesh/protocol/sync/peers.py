@@ -2,8 +2,7 @@
 
 Among many relays, an answer in a turn displaces rows, and a weak reader misses it as it missed the
 push. So a radio first asks its peers. A round has two peer slots: a long one, from its first report
-slot to the end of its window, and for requests a short one, the later half of its report slots. Few
-frames reach the window, in which they would cost weak senders their messages.
+slot to the end of its window, and the window alone.
 
 Most peers hold what one lacks, and their answers would collide. So a request names one peer, which
 answers in the next round. The others answer later, at random, and stop when they overhear it.
@@ -30,7 +29,7 @@ RESPONDER_COUNT = 3  # Every other request names one of the strongest peers, in 
 REQUEST_SLOT_COUNT = 5  # A request takes one of so many peer slots, as several peers may have one.
 NAMED_ANSWER_ROUNDS = 1.5  # The named peer has answered by then,
 ANSWER_ROUNDS = 3.5  # and any other by then. A request to the relays waits so long.
-MAX_ANSWER_PROBABILITY = 0.5  # In a round, for a peer that is not named.
+MAX_ANSWER_PROBABILITY = 0.5  # In a slot, for a peer that is not named.
 MAX_UNNAMED_RECORD_COUNT = 4  # A peer that missed the named one's frames would destroy later ones.
 MAX_RETRY_CYCLES = 2  # The interval doubles from the second unanswered request, up to this.
 MAX_DOUBLING_COUNT = 8
@@ -72,15 +71,11 @@ class PeerRepair:
         marker, sender = frame.items[0], frame.origin.sender
         assert isinstance(marker, PeerMarker)
         self._note_peer(sender, margin_db, now_us)
-        next_slot = self._find_long_slot(frame.slot + 1)
-        later_slot = self._find_long_slot(next_slot + 1)
-        if not isinstance(frame.items[-1], Update):
-            if next_slot <= (self._request_slot or 0) < later_slot:  # The answer takes that round.
-                self._request_slot = self._find_peer_slot(
-                    later_slot, self._context.rng.randrange(2)
-                )
-            if self._request_count > 1:  # All may lack the same records.
-                self._retry_us = max(self._retry_us, now_us + self._timeout_us)
+        next_slot = self._find_peer_slot(frame.slot + 1, 1)  # This one, a round later.
+        if self._request_slot == next_slot:  # An answer may take it.
+            self._request_slot = self._find_peer_slot(next_slot + 1, self._context.rng.randrange(2))
+        if self._request_count > 1 and not isinstance(frame.items[-1], Update):
+            self._retry_us = max(self._retry_us, now_us + self._timeout_us)  # All may lack it.
         is_named = marker.responder == self._context.address
         may_answer = self.is_enabled and (is_named or margin_db >= PEER_MARGIN_DB)
         had_answers, answers = self._has_answers(), []
@@ -93,7 +88,7 @@ class PeerRepair:
                 answers += self._repair.list_peer_answers(item, frame.origin)
         if not (is_named or marker.responder is None):
             answers = answers if len(answers) <= MAX_UNNAMED_RECORD_COUNT else []
-            next_slot = later_slot
+            next_slot = self._find_peer_slot(next_slot + 1)
         for message in [each for each in answers if isinstance(each, Message)]:
             answers += list_linked_headers(self._state.store, message)
         if (answers and is_named) or (not had_answers and (answers or self._has_answers())):
@@ -109,23 +104,18 @@ class PeerRepair:
             return None
         return self._find_peer_slot(first_slot)
 
-    def count_slots(self, slot: int) -> int:
-        """Return how many of the grid's slots the peer slot at `slot` has."""
-        window = self._grid.find_slot(SlotKind.WINDOW, slot)
-        return window - slot + (self._find_long_slot(slot) == slot)
-
     def fill_frame(self, body: FrameBody, slot: int, now_us: int) -> bool:
         """Return whether to send `body`."""
-        is_long = self._find_long_slot(slot) == slot
-        if is_long and self._draw_answer(slot, now_us):
+        is_long = self._grid.get_kind(slot) is SlotKind.REPORT
+        if self._draw_answer(slot, is_long, now_us):
             body.add_item(PeerMarker())
             self.evidence.add_answer(body, now_us)
-            self._add_answers(body)
+            self._add_answers(body, is_long)
         elif self.evidence.is_request_due(now_us):
             body.add_item(PeerMarker())
             self.evidence.add_request(body, now_us)
         elif self._request_slot is not None and slot >= self._request_slot:
-            self._add_requests(body, is_long, now_us)
+            self._add_requests(body, now_us)
         return len(body.items) > 1
 
     def _note_peer(self, sender: int, margin_db: float, now_us: int) -> None:
@@ -161,16 +151,14 @@ class PeerRepair:
                     sent_us = grid.get_start_us(slot) - self._state.clock.offset_us
                     repair.held_until_us = sent_us + self._timeout_us
 
-    def _add_requests(self, body: FrameBody, is_long: bool, now_us: int) -> None:
+    def _add_requests(self, body: FrameBody, now_us: int) -> None:
         peers, responder = self._list_peers(now_us)[:RESPONDER_COUNT], self._responder
         if self._request_count % 2 or not peers:
             responder = None
         elif responder is None:
             responder = peers[self._request_count // 2 % len(peers)]
         body.add_item(PeerMarker(responder))
-        if not (self._repair.add_peer_requests(body) or is_long):
-            body.items.clear()  # It is not sent, and the next slot has room for more.
-            return
+        self._repair.add_peer_requests(body)
         interval_us = self._timeout_us << min(max(0, self._request_count - 1), MAX_DOUBLING_COUNT)
         self._retry_us = now_us + min(interval_us, MAX_RETRY_CYCLES * self._grid.cycle_us)
         self._request_slot = self._responder = None
@@ -191,24 +179,25 @@ class PeerRepair:
             held = self._answers.get(answer.key, answer)
             self._answers[answer.key] = max(held, answer, key=lambda each: each.order)
 
-    def _draw_answer(self, slot: int, now_us: int) -> bool:
-        """Return whether to answer in `slot`."""
+    def _draw_answer(self, slot: int, is_long: bool, now_us: int) -> bool:
+        """Return whether to answer in `slot`. The remaining answers then take the long slots."""
         probability = self._answer_probability
         if probability < 1 and now_us > self._answer_deadline_us:
             self._answers.clear()
-        if not self._has_answers() or slot < self._answer_slot:
+        is_too_short = self.evidence.is_answer_due and not is_long
+        if not self._has_answers() or slot < self._answer_slot or is_too_short:
             return False
         if self._context.rng.random() >= probability:
             self._answer_probability = min(2 * probability, MAX_ANSWER_PROBABILITY)
             return False
-        self._answer_probability = 1
+        self._answer_probability, self._answer_slot = 1, self._find_long_slot(slot + 1)
         return True
 
-    def _add_answers(self, body: FrameBody) -> None:
+    def _add_answers(self, body: FrameBody, is_long: bool) -> None:
         """A record that exceeds a long frame is left to the relays, which send fragments."""
         for key, record in list(self._answers.items()):
             update = create_update(self._state, record)
-            if not body.add_item(update, Purpose.REPAIR) and len(body.items) > 1:
+            if not body.add_item(update, Purpose.REPAIR) and (len(body.items) > 1 or not is_long):
                 return
             del self._answers[key]
 
@@ -222,9 +211,8 @@ class PeerRepair:
         return self._find_peer_slot(first_slot, self._context.rng.randrange(REQUEST_SLOT_COUNT))
 
     def _find_peer_slot(self, first_slot: int, skip_count: int = 0) -> int:
-        short_count = self._grid.report_count // 2
-        slot = self._grid.find_slot(SlotKind.WINDOW, first_slot + short_count) - short_count
-        slot = min(slot, self._find_long_slot(first_slot))
+        window = self._grid.find_slot(SlotKind.WINDOW, first_slot)
+        slot = min(window, self._find_long_slot(first_slot))
         return self._find_peer_slot(slot + 1, skip_count - 1) if skip_count else slot
 
     def _find_long_slot(self, first_slot: int) -> int:

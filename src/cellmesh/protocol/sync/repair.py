@@ -318,20 +318,16 @@ class Repair:
                 self._add_filters(body, topic, reserved_bits, now_us)
         self.unanswered_count += len(body.items) > item_count
 
-    def add_peer_requests(self, body: FrameBody) -> bool:
-        """Add those for all known differences; return whether all fit. They stay due for relays."""
-        is_complete = True
+    def add_peer_requests(self, body: FrameBody) -> None:
+        """Add the requests for all known differences in records, which stay due for the relays."""
         for sender in self._requests_due_us:
             requests = self._state.list_missing_messages(sender, False)
             for item in self._list_chain_requests(sender, requests):
-                is_complete &= body.add_item(item)
+                body.add_item(item)
         for topic in sorted(self._differences.keys() - {LAST_ROWS_TOPIC}, reverse=True):
             differences = self._list_unresolved_differences(topic)
             while differences:
-                count = self._add_joint_filter(body, topic, differences, 0, 0)
-                is_complete &= count > 0
-                del differences[: count or 1]
-        return is_complete
+                del differences[: self._add_joint_filter(body, topic, differences, 0, 0) or 1]
 
     def list_peer_answers(
         self, item: Filter | MissingMessages, origin: FrameOrigin
