@@ -179,6 +179,22 @@ def test_plan_changes_at_a_time_that_the_stamp_gives(monitor):
     assert count_turns(monitor.links.plan)[BRIDGES[0]] == 0
 
 
+def test_plan_is_given_up_once_many_repeaters_turn_out_to_form_a_chain(monitor):
+    for owner in range(REPEATER_COUNT):
+        levels = [3 * (max(owner, x) < 25 or abs(owner - x) == 1) for x in range(REPEATER_COUNT)]
+        monitor.store.set_cell(Cell(owner, LINKS, 2, bytes(levels)), 0)
+    monitor.run_laps(1)
+    assert (monitor.links.model, monitor.links.plan, monitor.colours) == (None, None, set())
+
+
+def test_mesh_with_over_three_repeaters_for_each_turn_publishes_no_links(network):
+    enrolments = [Enrolment(f"n{index}", NodeKind.REPEATER, (), True, 27) for index in range(61)]
+    nodes = provision_network(enrolments, network.radio, 45, -120, 20, random.Random(1))
+    repeater = Repeater(nodes[5], [Cell(owner, LINKS, 1, bytes([3] * 61)) for owner in range(3)])
+    repeater.evidence_us = [0] * 61
+    assert repeater.run_laps(30) == []
+
+
 def test_cell_of_another_size_is_ignored(nodes):
     cells = [cell._replace(value=cell.value[1:]) for cell in create_cells()]
     repeater = Repeater(nodes[0], cells[1:])

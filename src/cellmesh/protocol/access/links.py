@@ -26,6 +26,10 @@ MAX_PREDICTION_ERROR_DB = 25  # Shadowing and antenna heights give a standard de
 MIN_LINK_COUNT = 8  # A repeater with fewer is on a chain, whose turns follow from claims.
 MIN_ERROR_COUNT = 2  # Of one repeater's links with a greater error, which make it publish.
 MIN_CELL_COUNT = 3  # So many repeaters' cells make all others publish.
+# Chains' links are so weak that senders below the sensitivity jam them, which no level shows.
+MAX_CHAIN_LINK_COUNT = 5
+MAX_CHAIN_SHARE = 0.2  # With more such repeaters among those that have published, links are unused.
+MAX_REPEATERS_PER_COLOUR = 3  # With more, no turn is free, and the cells take too long to spread.
 MIN_LEVEL_CHANGE = 2  # Fading moves a margin into the next level at most.
 MIN_WRITE_INTERVAL_LAPS = 2
 SWITCH_DELAY_LAPS = 4  # From a cell's stamp to its plan, so that all repeaters switch in one lap.
@@ -52,6 +56,11 @@ def merge_cells(cells: list[Cell | None]) -> LinkModel:
     return LinkModel(levels, is_lost)
 
 
+def _has_chains(model: LinkModel, cells: list[Cell | None]) -> bool:
+    link_counts = (model.levels[list(map(bool, cells))] > 0).sum(1) - 1
+    return bool((link_counts <= MAX_CHAIN_LINK_COUNT).mean() > MAX_CHAIN_SHARE)
+
+
 class LinkTable:
     """Zones are in the order of the roster's repeaters."""
 
@@ -64,7 +73,8 @@ class LinkTable:
         self._store = store
         # Otherwise each repeater has a turn of its own, or a duty cycle limit leaves most idle.
         are_turns_shared = len(grid.repeaters) > grid.colour_count and not grid.are_turns_limited
-        self._is_enabled = are_turns_shared and address in grid.repeaters
+        has_spare_turns = len(grid.repeaters) <= MAX_REPEATERS_PER_COLOUR * grid.colour_count
+        self._is_enabled = are_turns_shared and has_spare_turns and address in grid.repeaters
         self._zone = grid.repeaters.index(address) if self._is_enabled else -1
         self._cells: list[Cell | None] = []
         self._has_heard_checks = False
@@ -170,6 +180,8 @@ class LinkTable:
         if cells != self._cells:
             self._cells, self._changed_us = cells, now_us
             self.model = merge_cells(cells) if sum(map(bool, cells)) >= MIN_CELL_COUNT else None
+            if self.model is not None and _has_chains(self.model, cells):
+                self.model = self._planned_model = self.plan = None
 
     def _measure_level(self, zone: int, old_level: int, evidence_us: int, now_us: int) -> int:
         neighbour = self._neighbours.get(self._grid.repeaters[zone])
