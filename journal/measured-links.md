@@ -25,7 +25,8 @@ a repeater in range follows that repeater's margin to the zone's own, with littl
   where its gain exceeds its partners' loss. No threshold says what a bridge is, and valleys that terrain isolates share a turn among three or four. It takes 0.1 s to compute.
 - **A lost repeater** is reported by its best neighbour, and refutes that with a later stamp, as in SWIM. In `small_hills`, two crashed bridges are reported after 100 s, and the new plan follows four laps later.
 - **A weak reader** marks its reports, and the repeaters that capture them send its messages and summaries themselves.
-- **Other weights and powers**, where links are published: see the second table of real runs.
+- **A direct message weighs three times as much**, because a zone's share says little of one reader.
+- **No plan** is used under a duty cycle limit, with over three repeaters for each turn, or if over a fifth of the repeaters have at most five links.
 
 ## A model chose the plan
 
@@ -80,13 +81,13 @@ Seed 1 of `hills` and of `north`, for 2,700 s, with the other changes to repair 
 | **A direct message weighs 3.** On `north`, direct messages that no send reached fell from 2.6% of the weight to none | 50 / 393 / 1,253 | 1,078 / 750 / 1,785 |
 | Reports 1.5 dB lower for each repeater in range | 55 / 501 / 1,502 | |
 | That, for retries too, and peer frames at −9 dBm | 39 / 465 / 1,304 | 459 / 801 / 2,063 |
-| **Peer frames at −9 dBm** | 55 / 365 / 1,171 | 115 / 907 / 2,238 |
-| That, and reports at full power; chosen too | 38 / 352 / 1,195 | 112 / 868 / 1,861 |
-| That peer power, and missed fixes weigh 0.2; chosen too | 34 / 344 / 1,154 | 840 / 881 / 1,946 |
+| Peer frames at −9 dBm | 55 / 365 / 1,171 | 115 / 907 / 2,238 |
+| That, and reports at full power | 38 / 352 / 1,195 | 112 / 868 / 1,861 |
+| That peer power, and fixes that a repeater has missed weigh 0.2 | 34 / 344 / 1,154 | 840 / 881 / 1,946 |
 
-The last three steps are each within the noise of single runs, and `north`'s positions got worse with them. They rest on their causes. Five to ten peer frames in a round reached the repeaters
-with 30 to 50 dB of margin, and took nine windows in a row from a weak sender. The model gives 6% for the weight of missed fixes. It also promised that power by the number of repeaters in range raises
-the capture of reports from 83% to 88%, but it had no peer frames, and a truck's list of margins is minutes old.
+**The last three were landed, and taken back.** Each had a cause: five to ten peer frames in a round reach the repeaters with 30 to 50 dB of margin, and the model gives 6% for the weight.
+But whole runs with all three had 52 / 382 / 1,188, 48 / 375 / 1,129 and 56 / 371 / 1,276 on seeds 1 to 3, no better than those below, and a model tester found that the weight let telemetry displace positions.
+The model also promised that power by the number of repeaters in range raises the capture of reports from 83% to 88%. It had no peer frames, and a truck's margins are minutes old.
 
 **False reports of a lost repeater** came every 10 minutes at first: the plan jammed a link against its own estimate, or a relaying radio did. A report now
 also needs the absence of indirect evidence, and twice the time if the link has not worked under this plan. Some remain, and each costs two cells. Restarting the timeout with each new plan let dead bridges keep their turns for 11 minutes, so it no longer restarts.
@@ -97,4 +98,38 @@ After an absence, a repeater now takes one random turn in a lap until it has a c
 **The marker on flat ground** gave `wide` a message p99 of 101 s in one run, against at most 61 s. The slow messages were not to marked radios, so it had no gain there, and it is sent only where links are published.
 
 **Wrong guesses.** That collisions would hide links from the measurement: after six laps, one end or the other had heard 95% of the weakest ones and 98% or more of the strong.
-That relaying radios jam the cold start: those long frames were peer frames. That a model without a cold start predicts a whole run: see below.
+That relaying radios jam the cold start: those long frames were peer frames. That a model without a cold start predicts a whole run.
+
+**A model tester found two meshes that the plan made worse.** On a chain of 13 repeaters that hangs on a town of 10, senders below the sensitivity jammed hops of 0 to 10 dB, which then
+delivered 5 to 50% of the turns, and two messages stalled. Without a plan there, three seeds have no stall, and leave 5, 2 and 1 deliveries missing, against 6, 5 and 0 with it and 1, 1 and 0 before any links.
+So the cells may still cost something there. With 90 repeaters the map filled in 724 s instead of 266 s, and 130 never agreed on a plan. Both kinds of mesh now keep the pairs by distance.
+
+## Whole runs
+
+With plan, zones and marker, and the other changes of 0.6.0 to that day, but before the direct messages' weight. Seed 1 unless stated:
+
+| Valley | Before | After |
+|---|---|---|
+| `hills` | 116 / 741 / 1,699 | 50 / 397 / 1,085 |
+| `hills`, seed 2 | 164 / 740 / 1,556 | 53 / 352 / 1,079 |
+| `hills`, three bridges off for 2,000 s | 870 / 1,464 / 1,870 | 150 / 710 / 1,219 |
+| `north` | 762 / 1,000 / 2,605 | 109 / 710 / 1,707, and **256 false gone reports** |
+| `north`, three bridges off | 590 / 1,535 / 4,279 | 196 / 970 / 1,838, and 14 |
+| `south` | 846 / 1,046 / 2,436 | 109 / 543 / 1,382 |
+| `south`, three bridges off | 1,773 / 2,502 / never | 234 / 957 / 1,653 |
+| `west`, 2,700 s | 190 / 698 / 1,665 | 82 / 506 / 1,303 |
+| `east`, 2,700 s, which needs no bridge | 159 / 335 / 867 | 33 / 344 / 971 |
+
+## What stands in the way of 40 / 300 / 800
+
+- **Map fill.** Repeaters agree on a plan after 450 to 550 s. Until 600 s, links, messages and liveness sets leave rows 7 to 26 bytes of a turn, against 50 to 63 on flat ground.
+  The model, which starts with the plan, fills the map in 741 s, and in 683 s with perfect knowledge of the readers. So 800 s needs a plan that is stored from an earlier day.
+- **Positions.** After the start, 6 to 8% of the copies are over 300 s stale, against 1.7% on flat ground. For 3% no repeater has a newer one: repeaters capture 73% of the trucks' reports instead of 89%,
+  since in line of sight all senders are about equally strong. The model's limit is 249 s.
+- **Messages.** A reader with one repeater in range waits up to a lap of 32 s for its turn, and another lap if that is lost. Without a marker, a moving truck's zone says little.
+  The `small_hills` test stays an expected failure for a truck that is out of every repeater's range for three minutes.
+- **Weak senders.** A radio with 5 to 17 dB loses nearly every shared slot to those in line of sight, its markers and requests too. On `south`, one such reader lacked a message for 26 minutes.
+- **`north`'s false gone reports** are all at one truck. It received 8 to 20 turns a minute until 3,788 s, when the newest liveness set was 365 s old. For 420 s it then had no repeater above −5 dB,
+  and counted as connected through links of 0 to 5 dB to radios. It looked for a relay after seven laps, recruited one at 0 to 2 dB, and received two of its turns, neither with a set.
+  The first guess was that a partner masked its only repeater, but the plan leaves fewer readers under 1.5 turns in a lap than pairs by distance do: 0.33% against 0.43%.
+  Pairs by distance had no false report in the same run, and why was not traced. **It is not fixed**, and no small mesh shows it. Next to try: look for a relay after three silent laps, and send a set in a recruited relay's first turns.
