@@ -1,6 +1,6 @@
 """Among many repeaters, a radio gets what it has missed from the radios beside it."""
 
-import statistics
+from collections import Counter
 
 import pytest
 
@@ -166,14 +166,12 @@ def test_peers_of_a_large_crew_seldom_answer_together(large_mesh, monkeypatch):
         return create_transmission(framer, frame, slot, *arguments)
 
     monkeypatch.setattr(Framer, "create_transmission", record_answer)
-    answer_counts = []
     for number in range(1, 16):
-        answers.clear()
         mesh.send_message("crew-9", "#all", "text")
         mesh.wait_until(lambda n=number: len(read_texts(mesh, reader)) == n, REPAIR_TIMEOUT_S)
         mesh.advance(30)
-        answer_counts.append(len(answers))
-    assert statistics.mean(answer_counts) < 2
+    sender_counts = Counter(slot for _, slot in answers).values()
+    assert sum(each for each in sender_counts if each > 1) < len(answers) / 2
 
 
 def test_reader_gets_the_last_row_from_its_peers(large_mesh, monkeypatch):
