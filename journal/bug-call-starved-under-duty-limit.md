@@ -20,7 +20,7 @@ Positions still wait for a whole turn, which such a line seldom affords.
 
 A model tester found that an urgent message 15 s after a call took far longer than before. The repeater had spent its whole reserve on that call:
 each turn with it was filled to about 107 bytes, and was repeated for peers that had no airtime for an echo.
-Now a repeat leaves the reserve that mail leaves. That helps only a little, so **this stays open**.
+Now a repeat leaves the reserve that mail leaves. That helped only a little.
 We also tried short turns: one that spends the reserve has only calls and acknowledgements.
 
 Three radios around a repeater at 1%, five calls on each of six seeds, in seconds:
@@ -40,7 +40,9 @@ the position p95 rose to about an hour, and urgent messages waited up to 39 minu
 Without short turns it is 7 to 10 minutes, and the slowest urgent message takes 10 to 21 (three seeds).
 
 A larger reserve for repeats delays the call itself: on the line of four, the worst of 20 seeds is 74 s with 0.5 turns, 127 s with 1, 103 s with 1.5 and 468 s with 2.4.
-Expected failure: `test_call_leaves_airtime_for_the_next_urgent_message`.
+
+**Fixed** by [the sweep's priorities](limited-sweep.md): a turn is cut to the balance of what it carries, so only the call itself spends the reserve, and evidence has its own turns.
+In 120 trials the message takes 9 s in the median and 46 s at worst. Test: `test_call_leaves_airtime_for_the_next_urgent_message`.
 
 ## Statuses as mail caused false gone reports
 

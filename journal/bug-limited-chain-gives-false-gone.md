@@ -42,7 +42,7 @@ for the longest waiting message, with an ordinary set if necessary. Both message
 The cost is coarser evidence in those turns. Test: `test_exact_sets_of_limited_turns_leave_room_for_the_longest_message`; before, none of its 20 turns had the message.
 
 **A regression of that fix,** found by the next tester. One variable said both that the last turn had no exact set and that a short turn had been sent. So a turn that
-left room forbade the next short turn, and a short turn cancelled the next room. They are now separate (`test_turn_that_yields_to_a_message_still_allows_an_urgent_set`).
+left room forbade the next short turn, and a short turn cancelled the next room. They were then separate.
 On a line of 8 repeaters with 4 radios each, six messages of 103 characters, seeds 1 to 5:
 
 | Code | False gone reports | Delivered, of 6 |
@@ -57,6 +57,8 @@ That line is `test_long_messages_cross_eight_limited_repeaters`. With 190 charac
 **Then.** [Airtime by priority](limited-airtime.md) replaced these rules. Both tests pass, but other seeds of the line of 8 still miss messages, and one has false gone reports.
 Before it, at 15 hops, five of eight seeds give 1 to 70 reports, many at 900 s: in a cold start a relay's first turn is at about 200 s. Hops take about
 50 s each, so from about 17 the mean age alone is the timeout. A mesh whose exact set exceeds half a turn gains only the random delay.
+
+[A sweep of the tree](limited-sweep.md) has since replaced most renewals.
 
 **Tests.** `tests/protocol/test_limited_chain.py`, and `test_canyon_at_a_duty_cycle_of_one_percent_gives_no_false_gone_report`,
 at 10 and 25 hops.

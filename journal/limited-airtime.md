@@ -123,6 +123,5 @@ A repeater that asked in a window was answered with headers, as a radio is, and 
 
 ## Open
 
-The line got slower, and the canyon is beyond its capacity: sets take 50 to 90% of its repeaters' airtime. A relay sends about 15 in 700 s, where one sweep up and
-down the tree in each 4 minutes would take 6. That needs a stable tree, which the canyon did not have after 40 minutes. The margin to a false gone report
-at 25 hops is about a minute, so a deeper chain will have some.
+The line got slower, and the canyon was beyond its capacity: sets took 50 to 90% of its repeaters' airtime. [A sweep of the tree](limited-sweep.md) has since replaced
+most renewals, and the reserves and ages above. [What remains open](limited-sweep.md#open) is listed there.

@@ -17,14 +17,14 @@ from tests.support.open_bugs import measure_wait_s
 RADIO_COUNT = 4
 
 
-def start_line(seed, duration_s=1500):
+def start_line(seed, duration_s=1500, radio_count=RADIO_COUNT):
     nodes = tuple(
         Node(f"radio-{index}", NodeKind.HANDHELD, 45, -120 + index / 100, 1.5, 22, ("#all",))
-        for index in range(RADIO_COUNT)
+        for index in range(radio_count)
     )
     links = tuple(
         Link(first, second, 125 if second == first + 1 else math.inf)
-        for first, second in combinations(range(RADIO_COUNT), 2)
+        for first, second in combinations(range(radio_count), 2)
     )
     settings = Settings(seed=seed, duration_s=duration_s, radio=RadioConfig(max_duty_cycle=0.01))
     mesh = Simulation(RunSetup(Scenario("line", settings, nodes, links=links)))
@@ -53,6 +53,12 @@ def measure_status_delay_s(seed):
 def test_most_statuses_cross_three_limited_hops_within_ten_minutes():
     delays_s = [measure_status_delay_s(seed) for seed in range(1, 8)]
     assert delays_s.count(None) <= 2, delays_s
+
+
+@pytest.mark.parametrize("seed", range(1, 7))
+def test_position_crosses_five_limited_hops_within_20_minutes_of_a_cold_start(seed):
+    view = start_line(seed, radio_count=6).get_owner(0, 5)
+    assert CellKind.POSITION in view.cells.keys() | view.last_known.keys()
 
 
 def iterate_message_delays_s(seed):

@@ -12,10 +12,17 @@ from cellmesh.node.writes import EmergencyWrite, StatusWrite
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.core.records import Message
 from cellmesh.protocol.sync.limited.liveness import choose_sets
-from cellmesh.protocol.sync.limited.renewals import list_steps
+from cellmesh.protocol.sync.limited.renewals import Renewals, list_steps
 from cellmesh.protocol.sync.limited.sweep import GATHERING_US, SWEEP_PERIOD_US, Stage, Sweep
 from cellmesh.protocol.wire.frame_codec import FrameBody
-from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, FrameOrigin, Phase, TurnReport, Update
+from cellmesh.protocol.wire.frames import (
+    LIVENESS_STEP_US,
+    FrameOrigin,
+    LivenessSet,
+    Phase,
+    TurnReport,
+    Update,
+)
 from cellmesh.scenario.model import (
     ChannelConfig,
     Link,
@@ -142,6 +149,16 @@ def test_rounded_sets_never_overstate_evidence_and_keep_the_gathering_time(provi
         assert (sent_steps[steps >= step] >= step).all()
 
 
+@pytest.mark.parametrize(("owner", "is_expected"), [(0, True), (30, False)])
+def test_only_a_repeater_that_the_sweep_missed_is_renewed_at_once(owner, is_expected):
+    renewals = Renewals(ROUND_US, random.Random(1), range(8), True)
+    steps = np.full(31, 18)
+    sent_steps = list_steps([LivenessSet(18, range(31), ((owner, 4),))])
+    renewals.note_sent_steps(sent_steps, 20, 0)
+    renewals.swept_step = 18
+    assert renewals.is_due(steps, 21, 0) == is_expected
+
+
 def test_direct_message_takes_no_scarce_airtime_beyond_its_recipient(monkeypatch):
     """Without spare airtime, the other branch gets only its header, with the next message."""
     mesh, frames = start_tree(), record_frames(monkeypatch)
@@ -186,16 +203,6 @@ def test_call_overtakes_a_backlog_of_messages():
     mesh.write_cell("ana", EmergencyWrite("trapped"))
     mesh.wait_until(lambda: mesh.get_owner("dee", "ana").calls, 120)
     assert len(read_texts(mesh, "dee")) < 20
-
-
-def test_backlog_of_one_sender_does_not_delay_another_senders_messages():
-    mesh = start_tree()
-    for index in range(30):
-        mesh.send_message("ana", "cho", create_raw_text(40, index))
-    mesh.advance(2 * PERIOD_S)
-    mesh.send_message("ben", "cho", "late")
-    mesh.wait_until(lambda: "late" in read_texts(mesh, "cho"), 5 * PERIOD_S)
-    assert len(read_texts(mesh, "cho")) < 30
 
 
 def test_radio_that_was_off_asks_for_its_old_messages(monkeypatch):

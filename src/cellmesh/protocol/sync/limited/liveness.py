@@ -8,17 +8,20 @@ from functools import cached_property
 
 import numpy as np
 
-from cellmesh.protocol.sync.limited.renewals import SWEEP_HOP_COUNT, Renewals, Steps, list_steps
-from cellmesh.protocol.sync.limited.sweep import GATHERING_US, SWEEP_PERIOD_US
+from cellmesh.protocol.sync.limited.renewals import Renewals, Steps, list_steps
+from cellmesh.protocol.sync.limited.sweep import GATHERING_US, SWEEP_PERIOD_US, Stage
 from cellmesh.protocol.sync.liveness import Liveness, build_set
 from cellmesh.protocol.wire.frame_codec import FrameBody
-from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, FrameOrigin, LivenessSet
+from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, FrameOrigin, LivenessSet, Phase
 
 MAX_LOSS_STEPS = 1  # Of an owner that missed this sweep's gathering.
 EXACT_ALLOWANCE_BITS = 48  # Small meshes keep the exact ages.
+DEEP_EXACT_ALLOWANCE_BITS = 400  # Rounding takes up to 3 minutes of the margin to the timeout.
 
 
-def choose_sets(body: FrameBody, steps: Steps) -> list[LivenessSet]:
+def choose_sets(
+    body: FrameBody, steps: Steps, allowance_bits: int = EXACT_ALLOWANCE_BITS
+) -> list[LivenessSet]:
     def count_bits(sets: list[LivenessSet]) -> int:
         return sum(map(body.count_bits, sets))
 
@@ -34,17 +37,22 @@ def choose_sets(body: FrameBody, steps: Steps) -> list[LivenessSet]:
         sets.append(build_set(late_steps, late_step, span))
     sets = min(sets, [build_set(steps, step, span)], key=count_bits)
     exact = [build_set(steps, mesh_us // LIVENESS_STEP_US, span)]
-    return exact if count_bits(exact) <= count_bits(sets) + EXACT_ALLOWANCE_BITS else sets
+    return exact if count_bits(exact) <= count_bits(sets) + allowance_bits else sets
 
 
 class LimitedLiveness(Liveness):
     @cached_property
     def renewals(self) -> Renewals:
-        hop_count = len(self._grid.repeaters) if self._context.is_repeater else SWEEP_HOP_COUNT
-        return Renewals(self._grid.lap_us, self._context.rng, hop_count)
+        grid, context = self._grid, self._context
+        return Renewals(grid.lap_us, context.rng, grid.repeaters, context.is_repeater)
+
+    def note_sent_stage(self, stage: Stage) -> None:
+        start_us = (stage.number - (stage.phase is Phase.UP)) * SWEEP_PERIOD_US
+        self.renewals.swept_step = (start_us - GATHERING_US) // LIVENESS_STEP_US
 
     def build_sets(self, body: FrameBody, now_us: int) -> list[LivenessSet]:
-        return choose_sets(body, self._compute_steps(now_us))
+        size_bits = DEEP_EXACT_ALLOWANCE_BITS if self.renewals.is_deep else EXACT_ALLOWANCE_BITS
+        return choose_sets(body, self._compute_steps(now_us), size_bits)
 
     def add_sets(self, body: FrameBody, sets: list[LivenessSet], now_us: int) -> None:
         if added := [each for each in sets if body.add_item(each)]:

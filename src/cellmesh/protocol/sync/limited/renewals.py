@@ -6,9 +6,13 @@ would end it there, so a peer's own sets serve as its acknowledgement.
 
 A weak link may lose all of those frames. So any node answers sets with stale evidence, and a radio
 that misses the turns sends its own as a request. See journal/limited-airtime.md.
+
+A repeater that the last sweep has missed is renewed at once, so that the next sweep may fail too.
+In a deep mesh, a renewal takes minutes, and starts earlier.
 """
 
 import random
+from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,6 +24,7 @@ from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, FrameOrigin, Livenes
 
 SWEEP_HOP_COUNT = 16  # A sweep of so many hops replaces evidence before it has the next age.
 RENEWAL_AGE_STEPS = 11
+DEEP_RENEWAL_AGE_STEPS = 10
 HOPS_PER_STEP = 3  # Of a renewal over weak links.
 RENEWAL_GAIN_STEPS = 4
 SWEEP_GAIN_STEPS = 3  # Less than a period.
@@ -45,7 +50,7 @@ def _has_gain(
     steps: Steps,
     known_steps: Steps,
     frame_step: int,
-    age_steps: int = RENEWAL_AGE_STEPS,
+    age_steps: int,
     gain_steps: int = RENEWAL_GAIN_STEPS,
 ) -> bool:
     known_steps = known_steps[: len(steps)]
@@ -54,11 +59,21 @@ def _has_gain(
 
 
 class Renewals:
-    def __init__(self, lap_us: int, rng: random.Random, hop_count: int = SWEEP_HOP_COUNT) -> None:
-        """`hop_count` is an upper bound of the mesh's depth."""
+    def __init__(
+        self,
+        lap_us: int,
+        rng: random.Random,
+        repeaters: Sequence[int] = (),
+        is_repeater: bool = False,
+    ) -> None:
+        """The number of `repeaters` serves as an upper bound of the mesh's depth."""
+        self.is_deep = len(repeaters) > SWEEP_HOP_COUNT
+        self._age_steps = DEEP_RENEWAL_AGE_STEPS if self.is_deep else RENEWAL_AGE_STEPS
+        self._is_tracked = np.isin(np.arange(MAX_NODE_COUNT), repeaters) & is_repeater
+        self.swept_step = 0  # The gathering step of the last sweep that has passed this relay.
         # A shallow mesh leaves new owners to the first sweeps, and has airtime for an early call.
-        spare_steps = max(0, SWEEP_HOP_COUNT - hop_count) // HOPS_PER_STEP
-        self._first_age_steps = RENEWAL_AGE_STEPS - spare_steps
+        spare_steps = max(0, SWEEP_HOP_COUNT - len(repeaters)) // HOPS_PER_STEP
+        self._first_age_steps = self._age_steps - spare_steps * is_repeater
         self._rng = rng
         self._lap_us = lap_us
         self._sent_steps: Steps | None = None
@@ -66,18 +81,18 @@ class Renewals:
         self._retry_us = NEVER_US
         self._retry_count = 0
         self._answers_us: dict[int, int] = {}  # By sender of stale sets: when to answer it.
-        self._request_us = RENEWAL_AGE_STEPS * LIVENESS_STEP_US  # None is sent before this.
+        self._request_us = self._age_steps * LIVENESS_STEP_US  # None is sent before this.
         self.peers: set[int] = set()  # Repeaters. A radio seldom has the airtime to acknowledge.
 
     def is_due(self, steps: Steps, frame_step: int, now_us: int) -> bool:
         if (
             self._is_answer_due(now_us)
             or self._sent_steps is None
-            or _has_gain(steps, self._sent_steps, frame_step)
+            or self._needs_renewal(steps, self._sent_steps, frame_step)
         ):
             return True
         return now_us >= self._retry_us and any(
-            _has_gain(steps, self._heard_steps[peer], frame_step)
+            self._needs_renewal(steps, self._heard_steps[peer], frame_step)
             for peer in self.peers & self._heard_steps.keys()
         )
 
@@ -95,7 +110,7 @@ class Renewals:
         """Return whether a radio that does not relay has an answer or a request to send."""
         if (is_answer_due := self._is_answer_due(now_us)) or now_us < self._request_us:
             return is_answer_due
-        stale_us = now_us - RENEWAL_AGE_STEPS * LIVENESS_STEP_US
+        stale_us = now_us - self._age_steps * LIVENESS_STEP_US
         # The timeout of an owner without evidence starts at the boot.
         return now_us < GONE_TIMEOUT_US or any(
             now_us - GONE_TIMEOUT_US < each < stale_us for each in heard_us
@@ -108,7 +123,7 @@ class Renewals:
         frame_step = origin.time_us // LIVENESS_STEP_US
         # In a cold start, an answer for each new owner would take the first renewal's airtime.
         min_step = frame_step - min(now_us, GONE_TIMEOUT_US) // LIVENESS_STEP_US
-        if _has_gain(steps, known_steps.clip(min=min_step), frame_step):
+        if _has_gain(steps, known_steps.clip(min=min_step), frame_step, self._age_steps):
             self._answers_us.setdefault(origin.sender, now_us + self._draw_delay_us())
         else:
             self._answers_us.pop(origin.sender, None)
@@ -120,7 +135,7 @@ class Renewals:
         self._request_us = max(self._request_us, now_us + LIVENESS_STEP_US)
         if self._sent_steps is None:  # Readers count from their boot if they have no evidence.
             self._sent_steps = np.full(MAX_NODE_COUNT, frame_step - self._first_age_steps)
-        is_first = _has_gain(steps, self._sent_steps, frame_step)
+        is_first = self._needs_renewal(steps, self._sent_steps, frame_step)
         self._retry_count = 0 if is_first else self._retry_count + 1
         has_retry = self._retry_count < MAX_RETRY_COUNT
         interval_us = self._lap_us + self._draw_delay_us()
@@ -132,6 +147,12 @@ class Renewals:
         first_step = origin.time_us // LIVENESS_STEP_US - self._first_age_steps
         old_steps = self._heard_steps.get(origin.sender, first_step)
         self._heard_steps[origin.sender] = np.where(steps < 0, old_steps, steps)
+
+    def _needs_renewal(self, steps: Steps, known_steps: Steps, frame_step: int) -> bool:
+        repeater_steps = np.where(self._is_tracked[: len(steps)], steps, -1)
+        return _has_gain(steps, known_steps, frame_step, self._age_steps) or _has_gain(
+            repeater_steps, known_steps, self.swept_step, SWEEP_GAIN_STEPS, SWEEP_GAIN_STEPS
+        )
 
     def _is_answer_due(self, now_us: int) -> bool:
         return any(each <= now_us for each in self._answers_us.values())

@@ -2,7 +2,7 @@
 
 A call for help, a stage of the sweep and a renewal may use the whole balance, and waiting records
 go along. Those start a turn of their own only from a higher balance, because each turn costs a
-preamble. Rows get only the airtime that would otherwise be lost. See `Priority`.
+preamble. Rows come last. See `Priority`.
 """
 
 from dataclasses import dataclass, field
@@ -27,7 +27,7 @@ from cellmesh.protocol.sync.queue import QueuedItem
 from cellmesh.protocol.sync.relay import REPAIR_FIRST_SHARE
 from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.wire.frame_codec import FrameBody
-from cellmesh.protocol.wire.frames import Item, Phase, Route
+from cellmesh.protocol.wire.frames import Item, Phase, Route, Rows
 
 # In intervals between whole turns:
 CLOCK_LAPS = 4
@@ -37,6 +37,7 @@ SHORT_SET_BITS = 50  # Any turn has such a set.
 REQUEST_BITS = 60
 FILTER_RECORD_COUNT = 24
 FILTER_BITS = 200
+OVERDUE_ROW_BITS = 320
 
 
 @dataclass
@@ -56,6 +57,7 @@ class TurnBuilder:
     filters: FilterTimer = field(default_factory=FilterTimer)
     _turn_us: int = DISTANT_PAST_US
     _clock_us: int = DISTANT_PAST_US
+    _rows_us: int = DISTANT_PAST_US
     _route_us: int = DISTANT_PAST_US
     _parent: tuple[int | None, int] = (None, 0)  # The advertised one, and since when.
     _is_resigning: bool = False  # In the last turn.
@@ -86,6 +88,7 @@ class TurnBuilder:
             for key in self.log.list_last_keys() if stage == self.sweep.sent else ():
                 queue.note_loss(key)
             self.sweep.note_sent_turn(stage, now_us)
+            self._liveness.note_sent_stage(stage)
         allowance.limit_size(Priority.CALL if calls else Priority.EVIDENCE)
         body.add_item(header[0])
         keys = relay.add_records(body, calls, now_us)
@@ -138,11 +141,28 @@ class TurnBuilder:
             self._confirmations.fill_turn(body, now_us)
             if not is_repair_first and (is_routine or priority is not Priority.TRANSIT):
                 relay.add_repair(body, is_routine, now_us)
+            if not (is_routine or self._liveness.renewals.is_deep):
+                self._add_overdue_rows(relay, allowance, slot)
             allowance.limit_size(Priority.ROUTINE)
             keys += relay.add_records(body, queue.list_waiting_items(now_us, False), now_us)
-            relay.add_due_rows(body, slot, now_us)
+            if not any(isinstance(each, Rows) for each in body.items):
+                self._add_rows(relay, body, slot, now_us)
             keys += relay.add_records(body, queue.list_repeats(now_us), now_us)
         return keys
+
+    def _add_overdue_rows(self, relay: LimitedRelay, allowance: FrameAllowance, slot: int) -> None:
+        """A relay that pays for sweeps seldom has the balance for routine rows."""
+        body, now_us = allowance.frame.body, allowance.now_us
+        if now_us > self._rows_us + OVERDUE_LAPS * self._grid.turn_interval_us:
+            allowance.limit_size(Priority.MAIL if self._has_sweep else Priority.CELL)
+            body.free_bits = min(body.free_bits, OVERDUE_ROW_BITS)
+            self._add_rows(relay, body, slot, now_us)
+
+    def _add_rows(self, relay: LimitedRelay, body: FrameBody, slot: int, now_us: int) -> None:
+        free_bits = body.free_bits
+        relay.add_due_rows(body, slot, now_us)
+        if free_bits - body.free_bits > OVERDUE_ROW_BITS // 2:
+            self._rows_us = now_us
 
     def _is_mail_due(
         self,
@@ -168,10 +188,13 @@ class TurnBuilder:
             header_bits + SHORT_SET_BITS + size_bits, priority
         )
 
-    def _get_mail_priority(self) -> Priority:
+    @property
+    def _has_sweep(self) -> bool:
         """A sweep among repeaters takes two turns and their retries within a minute or two."""
-        has_sweep = self._context.is_repeater and len(self._grid.repeaters) > 1
-        return Priority.TRANSIT if has_sweep else Priority.LOCAL
+        return self._context.is_repeater and len(self._grid.repeaters) > 1
+
+    def _get_mail_priority(self) -> Priority:
+        return Priority.TRANSIT if self._has_sweep else Priority.LOCAL
 
     def _list_call_retries(self, relay: LimitedRelay, now_us: int) -> list[QueuedItem]:
         return relay.queue.list_unconfirmed_calls(now_us - self._grid.lap_us)
