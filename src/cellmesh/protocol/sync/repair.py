@@ -200,6 +200,8 @@ class Repair:
                 part = slice(index, index + range_count)
                 summary = Summary((topic,), item.bounds, item.hashes[part], item.counts[part])
                 self._compare_hashes(summary, reception.origin, now_us)
+        if self._is_dense_reader():  # A radio that was cut off may first relay for minutes.
+            self._request_absence(now_us)
 
     def receive_filter(self, item: Filter, reception: Reception, now_us: int) -> None:
         topic, start, end, size_bits, bits = item
@@ -316,20 +318,16 @@ class Repair:
                 self._add_filters(body, topic, reserved_bits, now_us)
         self.unanswered_count += len(body.items) > item_count
 
-    def add_peer_requests(self, body: FrameBody) -> bool:
-        """Add those for all known differences; return whether all fit. They stay due for relays."""
-        is_complete = True
+    def add_peer_requests(self, body: FrameBody) -> None:
+        """Add the requests for all known differences in records, which stay due for the relays."""
         for sender in self._requests_due_us:
             requests = self._state.list_missing_messages(sender, False)
             for item in self._list_chain_requests(sender, requests):
-                is_complete &= body.add_item(item)
+                body.add_item(item)
         for topic in sorted(self._differences.keys() - {LAST_ROWS_TOPIC}, reverse=True):
             differences = self._list_unresolved_differences(topic)
             while differences:
-                count = self._add_joint_filter(body, topic, differences, 0, 0)
-                is_complete &= count > 0
-                del differences[: count or 1]
-        return is_complete
+                del differences[: self._add_joint_filter(body, topic, differences, 0, 0) or 1]
 
     def list_peer_answers(
         self, item: Filter | MissingMessages, origin: FrameOrigin
@@ -418,6 +416,8 @@ class Repair:
                 found.append(Difference(start, end, compute_digest(entries), 0, expected_count))
             elif self.is_relay:  # The other relay then finds the part in which it lacks records.
                 self.summarizer.request_split(topic, start, end)
+        if topic >= 0:
+            self.absences.note_differences(found)
         if topic not in ROW_TOPICS and self._is_dense_reader():
             self._merge_differences(topic, found, matches, now_us)
         elif found or not self.is_relay:  # A relay may still differ from a third one.
@@ -430,7 +430,9 @@ class Repair:
         self.need_count += topic >= 0 and bool(found) and not known
         merged = merge_differences(self.index, topic, known, found, matches)
         self._set_differences(topic, 0, NEVER_US, merged, now_us)
-        if topic < 0 or (missed := self.absences.take_missed_range(found, now_us)) is None:
+
+    def _request_absence(self, now_us: int) -> None:
+        if (missed := self.absences.take_missed_range(now_us)) is None:
             return
         self.need_count += 1
         for each in (*self._own_topics, CELLS_TOPIC):
@@ -444,7 +446,7 @@ class Repair:
 
     def _offer_own_messages(self, now_us: int) -> None:
         """After an absence, offer those that only the radios which were away too have stored."""
-        if self._is_dense_reader() and now_us < self.absences.ended_us + self._grid.catch_up_us:
+        if self._is_dense_reader() and now_us < self.absences.ended_us + GONE_TIMEOUT_US:
             for key in reversed(self.overheard.list_keys(self._context.address)):
                 if record := self._state.store.get_record(key):
                     self._offers.add_record(record, now_us)
