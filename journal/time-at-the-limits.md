@@ -44,3 +44,7 @@ and `millbrook`'s p99 seemed 3 s slower on seeds 1 to 3. Eight fresh seeds did n
 | And counted summaries | 34.5 | 25.5 | 223 | 198 to never |
 | And named peers | 31.0 | 23.4 | 216 | 134 to 224 |
 | And cheaper sets | 32.0 | 24.3 | 214 | 136 to 247 |
+
+## After
+
+**Question for a cluster:** what do the 14 reference scenarios give on three seeds with all changes, and do the new valleys have a wrong answer?
