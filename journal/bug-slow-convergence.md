@@ -34,3 +34,5 @@ report held only rows. Which limit on extra frames held the request back was not
 
 Tests: `test_long_canyon_converges_within_two_minutes_of_quiet`, `test_district_converges_within_two_minutes_of_quiet`, `test_readers_of_implosion_catch_up_within_two_minutes` and
 the `churn` case of `test_overloaded_mesh_delivers_every_message_in_five_minutes_of_quiet`.
+
+[Repair in dense meshes](repair-in-dense-meshes.md) has the later work on large meshes, and what still stands in the way.
