@@ -86,7 +86,7 @@ Seed 1 of `hills` and of `north`, for 2,700 s, with the other changes to repair 
 | That peer power, and fixes that a repeater has missed weigh 0.2 | 34 / 344 / 1,154 | 840 / 881 / 1,946 |
 
 **The last three were landed, and taken back.** Each had a cause: five to ten peer frames in a round reach the repeaters with 30 to 50 dB of margin, and the model gives 6% for the weight.
-But whole runs with all three had 52 / 382 / 1,188, 48 / 375 / 1,129 and 56 / 371 / 1,276 on seeds 1 to 3, no better than those below, and a model tester found that the weight let telemetry displace positions.
+But whole runs with all three had 52 / 382 / 1,188, 48 / 375 / 1,129 and 56 / 371 / 1,276 on seeds 1 to 3, within the spread of those below, and a model tester found that the weight let telemetry displace positions.
 The model also promised that power by the number of repeaters in range raises the capture of reports from 83% to 88%. It had no peer frames, and a truck's margins are minutes old.
 
 **False reports of a lost repeater** came every 10 minutes at first: the plan jammed a link against its own estimate, or a relaying radio did. A report now
@@ -106,19 +106,20 @@ So the cells may still cost something there. With 90 repeaters the map filled in
 
 ## Whole runs
 
-With plan, zones and marker, and the other changes of 0.6.0 to that day, but before the direct messages' weight. Seed 1 unless stated:
+With plan, zones and marker, and the other changes of 0.6.0 to that day, but before the direct messages' weight. Seed 1 unless stated. Before, seeds 2 and 3 had another variant of the liveness sets.
 
 | Valley | Before | After |
 |---|---|---|
-| `hills` | 116 / 741 / 1,699 | 50 / 397 / 1,085 |
+| `hills` | 116 / 741 / 1,699 | 55 / 392 / 1,163 |
 | `hills`, seed 2 | 164 / 740 / 1,556 | 53 / 352 / 1,079 |
+| `hills`, seed 3 | 126 / 1,009 / 1,925 | 52 / 452 / 1,193 |
 | `hills`, three bridges off for 2,000 s | 870 / 1,464 / 1,870 | 150 / 710 / 1,219 |
 | `north` | 762 / 1,000 / 2,605 | 109 / 710 / 1,707, and **256 false gone reports** |
 | `north`, three bridges off | 590 / 1,535 / 4,279 | 196 / 970 / 1,838, and 14 |
-| `south` | 846 / 1,046 / 2,436 | 109 / 543 / 1,382 |
-| `south`, three bridges off | 1,773 / 2,502 / never | 234 / 957 / 1,653 |
-| `west`, 2,700 s | 190 / 698 / 1,665 | 82 / 506 / 1,303 |
-| `east`, 2,700 s, which needs no bridge | 159 / 335 / 867 | 33 / 344 / 971 |
+| `south` | 846 / 1,046 / 2,436 | 166 / 580 / 1,526, and 3 stalled deliveries |
+| `south`, three bridges off | 1,773 / 2,502 / never | 234 / 957 / 1,653, and 1 stalled |
+| `west` | 187 / 690 / 1,665 | 77 / 580 / 1,392 |
+| `east`, which needs no bridge | 63 / 362 / 867 | 38 / 367 / 993 |
 
 ## What stands in the way of 40 / 300 / 800
 
@@ -132,4 +133,4 @@ With plan, zones and marker, and the other changes of 0.6.0 to that day, but bef
 - **`north`'s false gone reports** are all at one truck. It received 8 to 20 turns a minute until 3,788 s, when the newest liveness set was 365 s old. For 420 s it then had no repeater above −5 dB,
   and counted as connected through links of 0 to 5 dB to radios. It looked for a relay after seven laps, recruited one at 0 to 2 dB, and received two of its turns, neither with a set.
   The first guess was that a partner masked its only repeater, but the plan leaves fewer readers under 1.5 turns in a lap than pairs by distance do: 0.33% against 0.43%.
-  Pairs by distance had no false report in the same run, and why was not traced. **It is not fixed**, and no small mesh shows it. Next to try: look for a relay after three silent laps, and send a set in a recruited relay's first turns.
+  Yet three builds with the plan had 27 to 292 false reports on this seed, and two without it had none. Why those escape was not traced, so the plan may be the cause. **It is not fixed**, and no small mesh shows it. Next to try: look for a relay after three silent laps, and send a set in a recruited relay's first turns.
