@@ -158,3 +158,48 @@ All were the product's.
 
 Seed 40156 (`message_reordered`) was the checker's. It judged whether an overtaking message preceded the reset notice by the order of the sends, so it counted a second lost disk's messages, which the reader
 got after the notice. It now also compares the times of the deliveries. Test: `test_message_of_a_second_lost_disk_is_announced_if_it_follows_the_notice`.
+
+## Before and after the work on speed
+
+The same fresh seeds with `--fire-day --season --roster`, on 74443c71 and afterwards: 200 `tiny` from 81000 (70c511e2), 14 `small` from 82000 and 5 `medium` from 83000 (20d43051). Each figure counts seeds, before / after.
+
+| | `tiny` | `small` | `medium` |
+|---|---|---|---|
+| Failed | 30 / 33 | 8 / 10 | 4 / 4 |
+| Exceptions | 0 / 0 | 0 / 0 | 0 / 0 |
+| Any wrong answer | 12 / 13 | 1 / 3 | 2 / 2 |
+| Of those, at a duty limit of 1% | 10 / 7 | 1 / 1 | 0 / 0 |
+| `false_gone` | 7 / 4 | 1 / 2 | 0 / 1 |
+| `gone_while_connected` | 5 / 4 | | |
+| `late_gone` | 1 / 3 | 0 / 1 | 1 / 1 |
+| `avoidable_gap_notice` | 2 / 2 | | |
+| `message_reordered` | 2 / 1 | | |
+| `message_stalled` | 10 / 8 | 1 / 1 | |
+| `held_message_withheld` | 3 / 2 | 1 / 1 | |
+| `loss_without_gap_notice` | | 1 / 0 | |
+| `false_history_reset` | | | 1 / 0 |
+| `no_convergence` | 14 / 16 | 3 / 5 | 1 / 1 |
+| `slow_convergence` | 5 / 1 | 4 / 1 | 2 / 1 |
+| `stuck_copy` | 21 / 17 | 5 / 5 | 4 / 4 |
+| `undelivered_message` | 12 / 15 | 2 / 4 | 1 / 1 |
+| `roster_not_converged` | 14 / 11 | 3 / 4 | |
+
+Any change redraws the collisions, so a seed that newly fails is not yet a regression: an hour's commits earlier (ac4843f6), 30 `tiny` seeds failed, and partly others.
+We therefore replayed the new wrong answers with the same faults and other seeds of the run, on both versions. The last column counts the replays with that answer, before / after.
+
+| Seed | Finding | Cause | Replays |
+|---|---|---|---|
+| 81197 | `late_gone` | Two partitions had each revoked a radio. After the heal, radios in range refused each other's frames for minutes, and a shutdown fell into that time | 1 of 7 / 2 of 7 |
+| 81094 (ac4843f6), 82103 | `false_gone` | After revocations and a night off, neighbours in a chain refuse many of each other's frames for over 8 minutes | 1 of 7 / 1 of 7, and 1 of 4 / 2 of 4 |
+| 81241 | `gone_while_connected` | After revocations, a repeater and its only neighbour accept 2 of about 25 frames each way in 8 minutes | 1 of 6 / 1 of 4 |
+| 81099 | `gone_while_connected` | Not traced. It also has revocations and a night off | 2 of 5 / 3 of 6 |
+| 82094 | `late_gone` | 15 of 25 radios stop at once, without a repeater. One's notice was heard almost only by radios that were stopping too | 10 of 17 / 7 of 16 with a notice missing after 120 s |
+| 83089 | `false_gone` | In 56 radios without a repeater, one radio heard 5 of the owner's 70 frames, and that evidence did not spread | 1 of 4 / 1 of 1 |
+| 52188 (883c7e25, no `--roster`) | `late_gone` | The other repeater missed all four last frames of a stopping one. Five radios had the notice, and it got none for 190 s, under a backlog of messages | 0 of 3 / 0 of 3 |
+| 52233 (the same) | `false_gone` | Revocations in two partitions, one by a wiped radio without a clock. A repeater accepted none of the 39 frames that it heard from it in 10 minutes | 0 of 3 / 0 of 3 |
+
+No replay shows a regression, but so few would miss a doubled rate. Outside the 1% limit, `tiny` seeds with a wrong answer went from 2 to 6.
+Not traced, and not replayed on the old version: the gap notices of 81030 and 81211, and the `late_gone` of 81117 and 81186 at the 1% limit.
+Most of the traced ones follow a revocation, so [the time to agree on a key](key-announcements.md) is the place to start.
+
+One failure is a new rule's own: on ac4843f6, a wiped reader in 81172 withheld a restored place that the other readers showed, as for [a place that is older than an adopted one](bug-earlier-write-wins-after-lost-disk.md#still-open).
