@@ -85,7 +85,7 @@ These are worse than before the sweep:
 - At 25 hops, 3 of 6 seeds that chose nothing still have false gone reports (2 to 37), against none. They deliver 72%, against 52%. So the fix above is partial.
   Expected failure: `test_no_canyon_of_25_limited_hops_gives_a_false_gone_report`.
 - Twelve radios without a repeater have wrong gone reports on 2 of 96 seeds, against none, and 17 seeds have those or a missing delivery, against 3. Not traced.
-  [Their test](bug-limited-group-loses-messages.md) now tolerates 3 and 24 such seeds, instead of 0 and 12.
+  [Their slow test](bug-limited-group-loses-messages.md) tolerates 0 and 12 such seeds. Its limits are unchanged, so it fails.
 - Two lost sweeps in a row time out rounded evidence. On a line of 8 repeaters, a partition of 200 s and a restart 75 s later give gone reports in up to 5 of 6 runs, against none.
   The restart alone gave them in 1 of 6, and now in none. Expected failure: `test_two_short_outages_of_a_limited_line_give_no_gone_report`.
 - After the only repeater restarts, the slowest message takes 600 to 800 s, against 60 to 350. An earlier turn for messages gave 430 to 720, but delayed an urgent one by 289 s.

@@ -82,16 +82,13 @@ def test_limited_group_without_a_repeater_delivers_every_message(tmp_path):
         )
         for index in range(15)
     )
-    incomplete_seeds, gone_seeds = [], []
+    incomplete_seeds = []
     for seed in range(1, 97):
         settings = replace(scenario.settings, seed=seed, radio=RadioConfig(max_duty_cycle=0.01))
         setup = RunSetup(replace(scenario, settings=settings, events=events, messages=messages))
         result = Simulation(setup, tmp_path / str(seed)).finish()
-        # The open bugs are a message that does not arrive, and a rare wrong gone report.
-        kinds = {each.kind for each in result.violations} - {"message_stalled"}
-        assert kinds <= {"false_gone", "gone_while_connected"}, f"{seed=}"
-        gone_seeds += [seed] * bool(kinds)
+        # The open bug is a message that does not arrive, which is a stall after 20 minutes.
+        assert {each.kind for each in result.violations} <= {"message_stalled"}, f"{seed=}"
         if result.violations or result.summary["message_delivery_ratio"] < 1:
             incomplete_seeds.append(seed)
-    assert len(gone_seeds) <= 3, gone_seeds
-    check_limit([len(incomplete_seeds)], 0, 24)
+    check_limit([len(incomplete_seeds)], 0, 12)
