@@ -53,14 +53,10 @@ def test_heartbeat_of_an_expiring_owner_goes_before_a_fix(ridge, gain, expected_
     assert selector.count_overdue_owners() == bool(gain)
 
 
-@pytest.mark.parametrize(("has_weak_readers", "max_age_s"), [(True, 480), (False, 600)])
-def test_relay_renews_the_readers_that_hear_no_other_relay(
-    ridge, ben, timeline, has_weak_readers, max_age_s
-):
+def test_relay_renews_the_readers_that_hear_no_other_relay(ridge, ben, timeline):
     """The relay overhears sets that would suffice, but a ridge hides them from the reader."""
     owners, liveness, reader = range(10, 640), ridge.create_liveness(0), ben.create_liveness(0)
     liveness.has_many_repeaters = liveness.has_parallel_paths = True
-    liveness.risks.has_weak_readers = has_weak_readers  # A reader's marker may not arrive.
     ages_us, set_count = [], 0
     for turn_index in range(120):
         timeline.advance(30)
@@ -73,7 +69,7 @@ def test_relay_renews_the_readers_that_hear_no_other_relay(
         set_count += len(body.items)
         if turn_index >= 20:
             ages_us.append(now_us - min(ben.state.presence.heard_us[each] for each in owners))
-    assert max(ages_us) <= max_age_s * SECOND_US and set_count <= 20
+    assert max(ages_us) <= 480 * SECOND_US and set_count <= 20
 
 
 def test_radio_that_is_switched_on_calls_for_no_heartbeat(ridge, timeline):

@@ -29,9 +29,6 @@ UNHEARD_RISK = 0.5  # Of an owner without evidence, whose first row will go out 
 # Evidence of this age in the relay's own turns is renewed. If that turn is lost, two more follow
 # before the timeout. journal/bug-false-gone-on-hills.md has the measurements.
 SENT_AGE_STEPS = 7
-# Of that risk, while no reader is known to depend on the relay. It is then renewed 2 steps later.
-# See journal/price-of-own-sets.md.
-UNREQUESTED_SHARE = 0.25
 
 
 def _compute_risks(ages_steps: ArrayLike) -> NDArray[np.float64]:
@@ -63,7 +60,6 @@ class ExpiryRisks:
         self._risks = _compute_risks(np.ones(MAX_NODE_COUNT))
         self._step = -1  # Of the mesh clock, at which `_risks` hold.
         self._sent_steps = np.full(MAX_NODE_COUNT, self._step - 1.0)  # Newest in the own turns.
-        self.has_weak_readers = False
 
     def note_turn(self, items: Iterable[Item], exposure: float, mesh_us: int) -> None:
         self._lower_risks(_compute_turn_steps(items), exposure, mesh_us)
@@ -85,8 +81,7 @@ class ExpiryRisks:
         risks = _compute_risks(np.minimum(frame_step - steps, MAX_AGE_STEPS))
         gains: NDArray[np.float64] = self._risks[audience, : len(steps)] - risks[audience]
         if audience == PARALLEL_PATHS:
-            share = 1 if self.has_weak_readers else UNREQUESTED_SHARE
-            gains = np.maximum(gains, share * self._compute_sent_gains(steps, frame_step))
+            gains = np.maximum(gains, self._compute_sent_gains(steps, frame_step))
         return gains.clip(min=0)
 
     def _compute_sent_gains(self, steps: NDArray[np.int64], frame_step: int) -> NDArray[np.float64]:

@@ -337,7 +337,6 @@ class Relay:
         fresh_items = sort_messages(fresh_items)  # A later one would only make its readers request.
         answers = [item for item in answers if item.record.key not in self._state.unacknowledged]
         sizes_bits = self._list_message_sizes(body, fresh_items + answers)
-        self._liveness.risks.has_weak_readers = bool(self.weak_readers.list_addresses(now_us))
         self._liveness.add_set(body, now_us, sum(sizes_bits))
         if self.queue.has_parallel_paths():
             self.rows.set_evidence_gains(self._liveness.compute_gains(now_us))
