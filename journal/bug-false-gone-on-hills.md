@@ -33,7 +33,7 @@ every repeater. `millbrook` could not show that. Such an owner now starts with n
 | That, and a quarter of the gain | 576, 1,322 | 1,168, 1,809, 1 |
 
 **Cost.** Positions are 16% staler on `morning` and 28% on `churn`, and as before on `millbrook`. The last row costs less, and had no false report on the hills either.
-It was not taken, because it leaves a reader behind a ridge fewer sets before its timeout, and one run cannot show that they suffice. [Later runs](price-of-own-sets.md) did.
+It was not taken, because it leaves a reader behind a ridge fewer sets before its timeout, and one run cannot show that they suffice. [Later runs](price-of-own-sets.md) suggest that they do not.
 
 The map and the messages were also slow on hills, because turns were paired and zones estimated by distance: see [measured links](measured-links.md).
 

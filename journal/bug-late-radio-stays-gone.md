@@ -14,5 +14,7 @@ next fix travels further. A first fix had no previous one, and so had the least 
 | `millbrook`: pairs without any position at 900 and 1,500 s | 390, 247 | 165, 23 |
 
 **What it leaves.** The first liveness set with the owner can still be 7 minutes away, and one run cannot show that no reader misses all rows until then.
+And on `morning` seed 1 at `c9333fc`, no repeater received any of one radio's 19 frames in its first 8 minutes. Most readers had it after 7, and 20 too late.
+A radio vouches for a neighbour only from 7 minutes after its own boot, which is the likely cause where a crew boots together. That is open.
 
 **Test.** `test_first_position_of_a_late_owner_is_sent_more_often_than_an_update`.

@@ -34,7 +34,7 @@ The channel is never idle, and the nodes mostly wait, so the work is in how they
 Each change was developed on single or shortened runs. Do they hold together on whole runs of three seeds, on flat ground and on new valleys, and what do the undecided ones gain?
 Each run takes a core for a quarter of an hour.
 
-They held together, with three exceptions: a truck on one new valley reported 256 radios gone, `morning`'s positions were half as stale again until [the liveness sets got cheaper](price-of-own-sets.md),
+They held together, with three exceptions: a truck on one new valley reported 256 radios gone, `morning`'s positions were half as stale again, unless [the liveness sets got cheaper](price-of-own-sets.md),
 and `millbrook`'s p99 seemed 3 s slower on seeds 1 to 3. Eight fresh seeds did not confirm that, and showed slower acknowledgements instead. Means, in seconds; a mean p99 is uncertain by about 1.5 s:
 
 | `millbrook`, seeds 4 to 11 | Message p99 | Acknowledgement p99 | Position p95 | Slowest message, by seed |
@@ -48,3 +48,20 @@ and `millbrook`'s p99 seemed 3 s slower on seeds 1 to 3. Eight fresh seeds did n
 ## After
 
 **Question for a cluster:** what do the 14 reference scenarios give on three seeds with all changes, and do the new valleys have a wrong answer?
+
+At `c9333fc`, on each scenario's own seed. The run of `hills` had not ended, so its column has seeds 1 to 3, and no phases.
+
+| | `hills` | `mayday` | `blackout` |
+|---|---|---|---|
+| One delivery: typical; slowest 1% | 6 to 7; **35 to 58** | 14.4; **404** | 12.0; **170**, and 81 and 147 on two other seeds |
+| The median message to over 300 readers: half; 90%; the last | | 12; 18; 96 | 19; 25; 66 |
+| Up to p90: waiting; uplink; crossing; repair and order | | 45; 14; 36; 4% | 37; 6; 46; 10% |
+| The slowest 1%: the same | | 18; 1; 34; **47%** | **57**; 0; 28; 15% |
+| Position p95; map fill p95 | 421 to 467; 1,114 to 1,498 | 841; 522 | 2,309; 407 |
+| Repeaters' bytes from 3,000 to 4,500 s: messages; rows; liveness; repair | | 20; 31; 10; 28% | 0; 65; 12; 12% |
+
+No target is met. The limit of each is in [measured links](measured-links.md), [backlogs in the window](window-backlogs.md#what-stands-in-the-way),
+[repair in dense meshes](repair-in-dense-meshes.md#what-stands-in-the-way) and [the stalest position](price-of-own-sets.md#the-stalest-position).
+
+**Wrong answers.** With [the later renewal of sets](price-of-own-sets.md), which was then taken back, `settle` and `implosion` had wrong gone reports, and so had the new valleys: 559 on `east`, 34 on `north` and 1 on `west`.
+`north` has them without it too. `millbrook` delivered everything on eight seeds, and missed one delivery on seed 10. `crew` now misses two marks on seed 3, by under a second.
