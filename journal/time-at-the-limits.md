@@ -65,3 +65,7 @@ No target is met. The limit of each is in [measured links](measured-links.md), [
 
 **Wrong answers.** With [the later renewal of sets](price-of-own-sets.md), which was then taken back, `settle` and `implosion` had wrong gone reports, and so had the new valleys: 559 on `east`, 34 on `north` and 1 on `west`.
 `north` has them without it too. `millbrook` delivered everything on eight seeds, and missed one delivery on seed 10. `crew` now misses two marks on seed 3, by under a second.
+
+**The final code,** without the later renewal, on the two or three seeds whose runs ended: message p99 is 28 to 31 s on `millbrook`, 91 to 108 on `surge`, 472 to 497 on `mayday` and 107 to 204 on `blackout`.
+Catch-up p99 is 256 to 301 s on `settle` and 377 to 479 on `churn`. `morning`'s position p95 is 982 to 1,140 s, against 603 to 735 before. `implosion`, `west` and `south` have no wrong gone report, `north` 11, and `settle` 1.
+**`churn` has 3, 5 and 0 false ones, and on seed 1 also 535 `gone_while_connected`,** of which the three that were read are of one truck. None is traced.

@@ -52,7 +52,8 @@ def test_deletion_follows_an_edit_that_the_page_has_not_listed_yet(browser, tmp_
         mesh.connect("ana") as ana,
         open_node_page(browser, mesh.data_directory, "ana") as page,
     ):
-        ana.set_place("Snag", [(39.37, -121.02)])
+        # A write from before the first contact gets a new version when the mesh clock is set.
+        ana.wait_for_cell(ana.set_place("Snag", [(39.37, -121.02)]), 120)
         page.get_by_role("tab", name="Places").click()
         page.locator("#radio-list button").click()
         page.route("**/api/places?*", lambda route: route.fulfill(body="null"))
