@@ -123,3 +123,12 @@ def test_notice_for_a_revoked_sender_spans_no_delivered_message(ana, cho, change
     assert cho.deliver_records(*messages) == ["text"]
     assert change_roster(cho, ana, revoked=(ana.address,)) == []
     assert change_roster(cho, cho, channels=("#crew",)) == ["gap 1-1", "gap 3-3"]
+
+
+def test_revoked_sender_that_has_kept_its_disk_gives_no_reset_notice(ana, ben, change_roster):
+    """The gap notice for a message of its earlier boot follows that for a later one."""
+    messages = [ana.send_message("ben", "earlier")]
+    ana.restart()
+    messages += [ana.send_message(name, "later") for name in ("#all", "cho")]
+    change_roster(ben, ana, revoked=(ana.address,))
+    assert ben.deliver_records(messages[1], messages[0], messages[2]) == ["gap 0-2", "gap 0-1"]

@@ -144,7 +144,6 @@ class Inbox:
             and cursor.tip is not None
             and cursor.tip[1] >= message.number
             and min(cursor.tip_stamp, message.stamp) >= 0
-            and message.owner not in self._directory.revoked_addresses
             and not self._has_passed(cursor, message)
         ):
             self._cross_fork(cursor, message)
@@ -391,6 +390,8 @@ class Inbox:
         """A return to a branch, or to one below the last notice, is no further fork."""
         if message.stamp < 0 and (cursor.tip is None or message.chain_id == cursor.chain_id):
             return  # Of a converted message, only the chain id proves a lost disk.
+        if message.owner in self._directory.revoked_addresses:
+            return  # Its gap notices move the tip in any order, and its messages may be forged.
         fork, session_id = self._store.cells[FORK][message.owner], message.session_id
         is_noticed = (
             session_id in cursor.passed_numbers
