@@ -256,6 +256,18 @@ def test_sender_that_learns_of_its_loss_after_a_send_announces_it_at_once(ana, b
     assert ben.take_inbox_entries() == ["reset"]
 
 
+@pytest.mark.parametrize("recipient", ["ben", "#all"])
+def test_next_message_after_a_sender_learns_of_its_loss_brings_the_notice(ana, ben, cho, recipient):
+    cho.merge_records(ana.write_status("on scene"))
+    ana.send_message("ben", "lost")
+    assert ben.deliver_records(ana.wipe().send_message("ben", "first")) == ["first"]
+    ana.receive_all(cho)
+    ana.send_message("ridge", "skipped")
+    assert ben.deliver_records(ana.send_message(recipient, "second")) == ["reset", "second"]
+    ben.receive_all(ana)
+    assert ben.deliver_records(ana.send_message(recipient, "third")) == ["third"]
+
+
 def test_message_of_a_wiped_disk_outlasts_a_whole_ring_of_the_next(ana, ben, ridge):
     lost = ana.send_message("ben", "lost")
     ana.wipe()

@@ -323,8 +323,10 @@ class Inbox:
             if not cursor.reset_sessions or (is_new_boot and cursor.tip_stamp < loss.stamp):
                 return True
         links = message.links
-        if not links or message.stamp < 0 or message.session_id in cursor.passed_numbers:
+        if not links or message.stamp < 0:
             return False
+        if message.session_id in cursor.passed_numbers:  # See `Outbox.announce_loss`.
+            return links[0][0] == message.session_id and links[1:] == links[:1]
         if len(links) == 1:  # A disk that knows of its restore starts a chain.
             return links[0] == cursor.tip and message.chain_id != cursor.chain_id
         # An earlier notice can be of this loss only if the present disk has sent since the loss.

@@ -510,6 +510,7 @@ class NodeState:
         """Write the loss cell and return True, unless the earlier `loss` covers that stamp."""
         if is_new := loss is None or loss.stamp < recovered_stamp:
             self._owner.has_lost_disk = True
+            self._outbox.announce_loss()
             bound = self._outbox.compute_loss_bound(recovered_stamp, now_us)
             self._write_loss(bound, now_us)
         return is_new

@@ -200,6 +200,14 @@ class Outbox:
         is_later = sent.session_id == self._context.session_id or sent.stamp > recovered_stamp
         return sent if is_later else None
 
+    def announce_loss(self) -> None:
+        """Give the next message for each reader two equal links, which are a notice of a loss.
+
+        The loss cell travels only with a message that has no link within its session.
+        """
+        if self._run_start is not None and (link := self._chain.last_sent):
+            self._run_start, self._last_numbers = (self._chain.number + 1, (link, link)), {}
+
     def compute_loss_bound(self, recovered_stamp: int, now_us: int) -> int:
         """Return a stamp from `recovered_stamp` to below this disk's own later messages."""
         stamps = (self._ring[link].stamp - 1 for link in self._sent)
