@@ -177,3 +177,14 @@ def test_backlog_of_another_sender_delays_a_reported_loss_by_three_timeouts(ana,
     for answer in backlog:
         entries += ben.wait_with_relay(ridge, 50, [ana, cho]) + ben.deliver_records(answer)
     assert entries == EXPECTED_GAP
+
+
+def test_reader_waits_again_after_its_own_isolation(ana, ben, cho, timeline):
+    """No node has heard its requests, and the first that it hears is the wiped sender."""
+    missing, blocked = send_two_messages(ana, ben)
+    ben.merge_records(blocked)
+    timeline.advance(GAP_TIMEOUT_S)
+    ana.wipe().merge_records(blocked)
+    ben.merge_records(ana.get_cell(ana, LOSS))
+    assert ben.wait_with_relay(ana, 120) == []
+    assert ben.deliver_records(missing) == ["a", "b"]

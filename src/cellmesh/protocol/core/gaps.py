@@ -8,7 +8,7 @@ from collections.abc import Mapping
 from itertools import chain
 from typing import NamedTuple
 
-from cellmesh.protocol.context import NEVER_US, SECOND_US
+from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US
 from cellmesh.protocol.core.directory import Directory
 from cellmesh.protocol.core.inbox import Hole, Inbox
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US, Presence
@@ -80,6 +80,7 @@ class GapPolicy:
         # The holes, with their senders, that a relay has lacked too since the last review.
         self._lacked_holes: set[tuple[int, Link]] = set()
         self._reviewed_us = self._fragment_us = 0
+        self._rejoined_us = DISTANT_PAST_US  # When this node's last isolation ended.
         # By sender: when a frame last had an old message of it, which is a sign of repair.
         self._repaired_us: dict[int, int] = {}
         self._filled_us: dict[int, int] = {}  # The same for a message that was new to this reader.
@@ -106,6 +107,11 @@ class GapPolicy:
         """An old record that is still incomplete may be an awaited message."""
         if created_us < now_us - self.timeout_us:
             self._fragment_us = now_us
+
+    def note_contact(self, previous_us: int, now_us: int) -> None:
+        """Take an accepted frame. Since the last, at `previous_us`, requests may be unheard."""
+        if self._awaited_us and now_us >= previous_us + self.timeout_us:
+            self._rejoined_us = now_us
 
     def note_lacked_messages(self, missing: MissingMessages) -> None:
         ring = self._store.rings.get(missing.sender, {})
@@ -266,6 +272,7 @@ class GapPolicy:
         signs = chain(returns, repairs)
         prospect_us = max((time_us for address, time_us in signs if address != sender), default=0)
         prospect_us = max(prospect_us, self._filled_us.get(sender, 0), self._fragment_us)
+        prospect_us = max(prospect_us, self._rejoined_us + delay_us)
         # Half a timeout, so that the usual intervals between evidence extend no wait.
         prospect_us = max(prospect_us, self._first_evidence_us.get(sender, 0) - timeout_us // 2)
         extended_us = max(since_us, self._supplied_us.get(sender, 0))

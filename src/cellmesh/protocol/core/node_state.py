@@ -310,6 +310,7 @@ class NodeState:
                 if receipt.owner == self._context.address:  # Older ones would outrank a low stamp.
                     stamp = self.clock.compute_stamp(now_us, SECOND_MS)
                     self._publish_record(receipt._replace(stamp=stamp))
+        self._gaps.note_contact(self._contact_us, now_us)
         self._contact_us = now_us
         self.presence.note_contact(now_us)
         if self._boot_ids.get(sender) != boot_id:
