@@ -23,5 +23,12 @@ That lets readers keep deleted places too, which the same tester needed: a new p
 (`test_place_of_a_wiped_owner_does_not_replace_an_unseen_one` without a status). It is also lost if all 16 cells are in use, or if the new disk creates, deletes and again creates a place in that cell before it hears anything
 (7 of 1,350 random histories): readers and the owner keep one replaced version for each cell.
 A deleted place can return if only a reader that missed the deletion is left, and until another reader's word arrives. A new reader shows a moved place as current.
-The fix has added one wrong answer, which the same tester found: after a rollback that the owner cannot notice, editing or deleting the backup's place before it has caught up can bring back a place that the lost disk
-had created and deleted in that cell. `cellmesh restore` is not affected (`test_deleting_a_restored_place_revives_no_deleted_one`).
+
+## After a rollback
+
+The same tester found a wrong answer that the fix had added. After a rollback that the owner cannot notice, editing or deleting the backup's place brought back one that the lost disk had created and deleted in that cell.
+The owner took each successor above its place's first stamp for its own, but a rolled-back disk has versions on both sides of the lost ones. It now stores the stamps that it has sent, the first and the last 31, and looks the successor up.
+
+That also made it safe to move a place that an edit or deletion of a *restored* or adopted place replaces, which had been lost. In 600 random histories, 239 of them with a restore, 3 lost a place before and 1 after, by the reuse above.
+It costs up to 290 bytes on the disk for each place. After more than 31 edits before the radio has caught up, the old rule applies.
+Tests: `test_deleting_a_restored_place_revives_no_deleted_one`, `test_editing_a_restored_place_replaces_no_unseen_one`.

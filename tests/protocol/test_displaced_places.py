@@ -7,7 +7,7 @@ import pytest
 
 from cellmesh.node.writes import PlaceWrite, StatusWrite
 from cellmesh.protocol.core.outbox import RESTORED_KEY
-from cellmesh.protocol.core.owner import Owner
+from cellmesh.protocol.core.owner import MAX_SENT_STAMP_COUNT, Owner
 from cellmesh.protocol.core.records import DISPLACED_KINDS, STATUS
 from cellmesh.protocol.places import PlaceValue, pack_place, unpack_place
 from cellmesh.protocol.values import PLACE_KINDS
@@ -160,22 +160,34 @@ def test_deletion_of_a_place_that_never_left_erases_no_unseen_one(ana, ben):
     assert_places([HAZARD], ana, ben)
 
 
-@pytest.mark.parametrize(
-    "is_known",
-    [True, pytest.param(False, marks=expect_miss("journal/bug-wiped-owner-replaces-place.md"))],
-)
+def restore_disk(owner, snapshot, is_known):
+    owner.restart(snapshot | ({RESTORED_KEY: msgspec.msgpack.encode(True)} if is_known else {}))
+
+
+@pytest.mark.parametrize("is_known", [True, False])
 def test_deleting_a_restored_place_revives_no_deleted_one(ana, ben, is_known):
     write_place(ana, 0, SPRING, ben)
     snapshot = ana.take_snapshot()
     ana.write_status("lost")
     for place in (None, HAZARD, None):
         write_place(ana, 0, place, ben)
-    ana.restart(snapshot | ({RESTORED_KEY: msgspec.msgpack.encode(True)} if is_known else {}))
+    restore_disk(ana, snapshot, is_known)
     write_place(ana, 0, None, ben)
-    exchange_records(ana, ben)
-    places = list_places(ben.view_owner(ana))
-    assert set(places) <= {HAZARD}
-    check_limit([len(places)], 0, 1)
+    assert_places([], ana, ben)
+
+
+@pytest.mark.parametrize("edit_count", [1, MAX_SENT_STAMP_COUNT + 2])
+@pytest.mark.parametrize("is_known", [True, False])
+def test_editing_a_restored_place_replaces_no_unseen_one(ana, ben, is_known, edit_count):
+    write_place(ana, 0, HAZARD, ben)
+    snapshot = ana.take_snapshot()
+    ana.write_status("lost")
+    for place in (None, SPRING):
+        write_place(ana, 0, place, ben)
+    restore_disk(ana, snapshot, is_known)
+    for index in range(edit_count):
+        write_place(ana, 0, edited := HAZARD._replace(note=str(index)), ben)
+    assert_places([edited, SPRING], ana, ben)
 
 
 def test_client_deletes_a_moved_place_for_good(ana, ben, cho):
@@ -236,7 +248,8 @@ def test_checker_reports_a_deleted_place_that_is_moved(start_mesh, monkeypatch):
     move_place = Owner.move_place
 
     def move_any_place(owner, cell, now_us):
-        move_place(owner, cell._replace(value=(pack_place(HAZARD), 1 << 60)), now_us)
+        successor_stamp = owner.get_cell(PLACE_KINDS[4]).stamp
+        move_place(owner, cell._replace(value=(pack_place(HAZARD), successor_stamp)), now_us)
 
     mesh = start_mesh()
     for place in (HAZARD, SPRING):

@@ -68,6 +68,7 @@ UNSET_WALL_US = 0
 MAX_CLOCK_PAUSE_US = 120 * SECOND_US
 CLIENT_TEXT_KINDS = CLIENT_KINDS - set(ROW_KINDS)
 RECEIPT_TIMEOUT_US = 60 * SECOND_US  # Half of the time in which copies must converge.
+MAX_SENT_STAMP_COUNT = 32
 # With older cells, a full row may not fit into a report.
 MAX_ROW_AGES_US = {POSITION: 3_600 * SECOND_US, TELEMETRY: 780 * SECOND_US}
 
@@ -90,7 +91,8 @@ class OwnCell(msgspec.Struct, array_like=True):
     source_kind: int | None = None  # Of a moved place that no client has written since.
     disk_tag: int | None = None  # See `overwrites.py`.
     is_restored: bool = False  # Of an emergency or a place: the host has put it back from a backup.
-    sent_stamp: int | None = None  # With `seen_stamp`: that place's first stamp on a set clock.
+    # With `seen_stamp`: that place's first stamp on a set clock, and its last ones.
+    sent_stamps: tuple[int, ...] = ()
     deleted_value: str | None = None  # Of a deletion: the place that it has deleted.
 
 
@@ -99,12 +101,20 @@ def _get_unit_ms(kind: int) -> int:
 
 
 def _inherit_place_stamps(own: OwnCell, old: OwnCell | None) -> None:
-    if old is None or is_other_place(old.value, own.value):
+    if old is None or old.seen_stamp is None or is_other_place(old.value, own.value):
         own.seen_stamp = old.stamp if old else 0
     else:
-        own.seen_stamp, own.sent_stamp = old.seen_stamp, old.sent_stamp
-        if own.value == DELETED_PLACE:
-            own.deleted_value = old.deleted_value or old.value
+        own.seen_stamp, own.sent_stamps = old.seen_stamp, old.sent_stamps
+    if old and own.value == DELETED_PLACE:
+        own.deleted_value = old.deleted_value or old.value
+
+
+def _may_have_sent(own: OwnCell, stamp: int) -> bool:
+    """A rolled-back disk has versions on both sides of the lost ones, so no range proves this."""
+    stamps = own.sent_stamps
+    return stamp in stamps or (
+        len(stamps) == MAX_SENT_STAMP_COUNT and stamps[0] < stamp < stamps[1]
+    )
 
 
 class Owner:
@@ -134,7 +144,7 @@ class Owner:
             store.load_cell(Cell(self._address, int(kind), own.stamp, own.value))
             if (int(kind) == EMERGENCY or int(kind) in PLACE_KINDS) and is_restored:
                 # The lost disk has continued from this version, and may have replaced it.
-                own.is_restored, own.seen_stamp, own.sent_stamp = True, None, None
+                own.is_restored, own.seen_stamp, own.sent_stamps = True, None, ()
                 context.store_record(f"{OWN_KEY_PREFIX}{kind}", own)
 
     def get_cell(self, kind: int) -> Cell | None:
@@ -236,17 +246,17 @@ class Owner:
         """
         source_kind = PLACE_KINDS[DISPLACED_KINDS.index(displaced.kind)]
         source, (value, successor_stamp) = self._own.get(source_kind), displaced.value
-        if source is None or source.seen_stamp is None or source.sent_stamp is None:
+        if source is None or source.seen_stamp is None or not source.sent_stamps:
             return
         if source.deleted_value and have_same_id(source.deleted_value, value):
             return
-        if successor_stamp < source.sent_stamp or displaced.stamp > source.stamp:
+        if not _may_have_sent(source, successor_stamp) or displaced.stamp > source.stamp:
             value = DELETED_PLACE  # The lost disk itself has replaced it.
         if displaced.stamp < source.seen_stamp + (value != DELETED_PLACE):
             return
         source.seen_stamp = displaced.stamp
         self._context.store_record(f"{OWN_KEY_PREFIX}{source_kind}", source)
-        if (kind := self._find_target_kind(source_kind, source.sent_stamp, value)) is None:
+        if (kind := self._find_target_kind(source_kind, source.sent_stamps[0], value)) is None:
             return
         old = self._own.get(kind)
         stamp = max(self._clock.compute_stamp(now_us, SECOND_MS), old.stamp + 1 if old else 0)
@@ -447,10 +457,12 @@ class Owner:
         return times_us
 
     def _set_sent_stamp(self, own: OwnCell) -> bool:
-        """Return whether `own` is the first version of a new place that this node can send."""
-        if is_first := own.seen_stamp is not None and own.sent_stamp is None and self._clock.is_set:
-            own.sent_stamp = own.stamp
-        return is_first
+        """Return whether `own` is a version of a place that this node could not send before."""
+        if own.seen_stamp is None or own.stamp in own.sent_stamps or not self._clock.is_set:
+            return False
+        first, *others = *own.sent_stamps, own.stamp
+        own.sent_stamps = first, *others[1 - MAX_SENT_STAMP_COUNT :]
+        return True
 
     def _add_time_receipt(self, kind: int) -> None:
         own = self._own[kind]
