@@ -2,11 +2,6 @@
 
 Each has an expected failure.
 
-**A gap notice although nothing was missed** (a model tester). A reader fails to overhear a direct message between two others, and 128 more follow before the
-next channel message. The header has then left every ring, so the reader cannot learn that it was not the recipient. Requesting each missed header at once would
-cost every radio a request for every direct message that it misses. A channel message could carry a filter of the evicted recipients, which changes the record
-and was not tried. Test: `test_evicted_message_to_another_reader_gives_no_gap_notice`.
-
 **A whole ring of a lost disk evicts a later one.** This is what [the rule for chains](bug-recovered-message-evicts-ring.md) leaves: the new disk's clock lags so far that all 128 messages of the lost disk outrank its own,
 and it has restarted before it hears them. An old backup that is restored after a wipe looks the same. Test: `test_recovered_message_evicts_no_later_one_of_a_lagging_clock`.
 

@@ -9,6 +9,7 @@ from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.effects import GapNoticed, MessageDelivered
 from cellmesh.protocol.text import compress_text
 from cellmesh.protocol.values import RING_SIZE
+from tests.support.open_bugs import check_limit, expect_miss
 
 GAP_TIMEOUT_S = 480
 
@@ -142,14 +143,59 @@ def test_only_the_recipient_can_read_a_direct_message(ana, ben, cho, ridge):
     assert ben.deliver_records(message) == ["gate code 4711"]
 
 
-class NeedlessGapError(AssertionError):
-    pass
+def send_messages(sender, names):
+    return [sender.send_acknowledged_message(name, name) for name in names]
 
 
-@pytest.mark.xfail(strict=True, raises=NeedlessGapError, reason="journal/open-message-bugs.md")
-def test_evicted_message_to_another_reader_gives_no_gap_notice(ana, ben):
-    _, *messages = (ana.send_acknowledged_message("cho", "ok") for _ in range(RING_SIZE + 2))
-    *notices, text = ben.deliver_records(*messages, ana.send_message("#all", "roll call"))
-    assert (text, len(notices) <= 1) == ("roll call", True)
-    if notices:
-        raise NeedlessGapError(notices)
+@pytest.mark.parametrize("recipient", ["#all", "ben"])
+@pytest.mark.parametrize("restart_count", [0, 1, 2])
+@pytest.mark.parametrize("delivered_names", [[], ["#all", "ben", "#crew"]])
+def test_evicted_message_to_another_reader_gives_no_gap_notice(
+    ana, ben, delivered_names, restart_count, recipient
+):
+    assert ben.deliver_records(*send_messages(ana, delivered_names)) == delivered_names
+    missed = send_messages(ana, ["ridge", "cho"])
+    messages = send_messages(ana.restart() if restart_count > 1 else ana, ["cho"] * RING_SIZE)
+    messages.append((ana.restart() if restart_count else ana).send_message(recipient, "roll call"))
+    assert ben.deliver_records(*messages, *missed) == ["roll call"]
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_evicted_messages_give_a_gap_notice_only_if_one_is_for_the_reader(ana, ben, seed):
+    rng, messages = random.Random(seed), []
+    names = rng.choices(["#all", "#crew", "ben", "cho", "ridge", "cho", "ridge"], k=6)
+    names += ["cho"] * (RING_SIZE - 1) + [rng.choice(["#all", "#crew", "ben"])]
+    if rng.random() < 0.3:
+        names[rng.randrange(6, len(names))] = "ben"
+    for index, name in enumerate(names):
+        if rng.random() < (0.2 if index < 6 else 0.01):
+            ana.restart()
+        messages.append(ana.send_acknowledged_message(name, name))
+    heard_count = rng.randrange(6)
+    entries = ben.deliver_records(*messages[:heard_count], *reversed(messages[6:]))
+    own_names = ("#all", "#crew", "ben")
+    texts = [each for each in entries if not each.startswith("gap")]
+    assert texts == [each for each in names[:heard_count] + names[6:] if each in own_names]
+    is_missed = any(each in own_names for each in names[heard_count:6])
+    if is_missed or "ben" not in names[6:-1]:  # That one may be nearly a ring old itself.
+        assert len(entries) - len(texts) == is_missed
+
+
+def test_walk_in_gets_a_gap_notice_for_a_message_that_expired_without_its_key(ana, dee):
+    ana.state.note_alive([dee.address], ana.now_us, ana.now_us)
+    assert ana.send_message("dee", "unsealed").body is None
+    messages = send_messages(ana, ["cho"] * RING_SIZE + ["#all"])
+    assert dee.deliver_records(*messages) == ["gap 0-2", "#all"]
+
+
+@pytest.mark.parametrize(
+    "recipient_count",
+    [16, pytest.param(17, marks=expect_miss("journal/bug-needless-gap-notice.md"))],
+)
+def test_evicted_messages_to_many_other_readers_give_no_gap_notice(ana, ben, dee, recipient_count):
+    ana.state.note_alive([dee.address], ana.now_us, ana.now_us)
+    for index in range(recipient_count):
+        ana.send_message(f"walk-in-{index}", "unsealed")
+    *notices, text = ben.deliver_records(*send_messages(ana, ["cho"] * RING_SIZE + ["#all"]))
+    assert text == "#all"
+    check_limit([len(notices)], 0, 1)

@@ -228,7 +228,15 @@ class ItemGenerator:
             is_urgent,
             rng.random() < 0.3,
             rng.choice((None, self._draw_value(POSITION))) if is_urgent else None,
+            rng.choice((None, None, self._draw_last_messages(number))),
         )
+
+    def _draw_last_messages(self, number):
+        def draw_entry():
+            link = self._draw_session()[1], 1 + self._draw_integer(number - 1)
+            return self._draw_recipient(), link
+
+        return self._draw_tuple(draw_entry, 0, records.MAX_LAST_MESSAGE_COUNT)
 
     def _draw_receipt(self):
         number, recipient = 1 + self._draw_integer(), self._draw_recipient()

@@ -20,6 +20,7 @@ from cellmesh.protocol.core.clock import MAX_UNDATED_US, MILLISECOND_US
 from cellmesh.protocol.core.delivered import DeliveredIds
 from cellmesh.protocol.core.directory import BodyCodec, Directory
 from cellmesh.protocol.core.grid import get_coordinates
+from cellmesh.protocol.core.last_messages import MIN_LISTED_DISTANCE
 from cellmesh.protocol.core.recipients import is_direct
 from cellmesh.protocol.core.records import FORK, LOSS, Cell, Link, Message, Receipt
 from cellmesh.protocol.core.store import RecordStore
@@ -31,7 +32,7 @@ MAX_CURSOR_LIST_SIZE = 2 * RING_SIZE  # The oldest element then concerns no mess
 
 
 class Gap(NamedTuple):
-    """The numbers above `after_number`, up to `last_number`, that a notice has covered.
+    """The numbers above `after_number`, up to `last_number`, that have passed as missing.
 
     They are those of `session_id`, and unless `is_exact`, those of the chain's earlier sessions.
     """
@@ -219,7 +220,7 @@ class Inbox:
         return cursor.tip[1] + 1 if cursor.tip and is_continued and cursor.tip[1] < number else 1
 
     def skip_hole(self, hole: Hole, now_us: int) -> None:
-        """Give a gap notice for `hole`, and for whatever is missing below it."""
+        """Pass `hole` and whatever is missing below it, with a gap notice unless it is needless."""
         message, (session_id, number) = hole
         sender, cursor = message.owner, self._cursors[message.owner]
         first_number, passed_number = (
@@ -242,7 +243,10 @@ class Inbox:
             message.session_id,
             is_exact,
         )
-        self._add_gap(sender, cursor, gap)
+        if self._is_for_others(cursor, hole):
+            _append_bounded(cursor.gaps, gap)
+        else:
+            self._add_gap(sender, cursor, gap)
         self._move_tip(cursor, hole.link, message)
         self.advance_cursor(sender, now_us)
 
@@ -259,6 +263,22 @@ class Inbox:
     def _has_passed(self, cursor: Cursor, message: Message) -> bool:
         passed_number = cursor.passed_numbers.get(message.session_id, 0)
         return message.number <= passed_number or self._is_in_gap(cursor, message)
+
+    def _is_for_others(self, cursor: Cursor, hole: Hole) -> bool:
+        """Return whether the first message that waits for `hole` proves that it is for others."""
+        blocked = filter(self.is_addressed, self.blocked_messages.get(hole.message.owner, ()))
+        first = min(blocked, key=lambda each: each.number, default=hole.message)
+        return (
+            first.last_messages is not None
+            and first.recipient not in self._directory.unskippable_recipients
+            and hole.link[1] <= first.number - MIN_LISTED_DISTANCE
+            and hole in self.list_holes([first])
+            and all(
+                number <= cursor.passed_numbers.get(session_id, 0)
+                for recipient, (session_id, number) in first.last_messages
+                if recipient in self.recipient_names
+            )
+        )
 
     def _add_gap(self, sender: int, cursor: Cursor, gap: Gap) -> None:
         assert gap.session_id is not None

@@ -7,11 +7,13 @@ import msgspec
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.core.clock import MeshClock
 from cellmesh.protocol.core.directory import BodyCodec, Directory
+from cellmesh.protocol.core.last_messages import list_last_messages
 from cellmesh.protocol.core.recipients import get_name_code, is_direct
 from cellmesh.protocol.core.records import (
     LOSS,
     MAX_LINK_COUNT,
     SECOND_MS,
+    LastMessages,
     Link,
     Message,
     Receipt,
@@ -129,6 +131,7 @@ class Outbox:
                 )
         skip_count, links = self._link_message(recipient, message.number)
         message = message._replace(skip_count=skip_count, links=links)
+        message = message._replace(last_messages=self._list_last_messages(message))
         chain.last_sent, chain.last_recovered, chain.number = link, None, link[1]
         context.store_record(CHAIN_KEY, chain)
         unsealed = None if is_sealed else (name, text)
@@ -318,6 +321,14 @@ class Outbox:
             first_number, links = previous + 1, ((self._context.session_id, previous),)
         self._last_numbers[recipient] = number
         return number - first_number, links
+
+    def _list_last_messages(self, message: Message) -> LastMessages | None:
+        """One that has expired without its recipient's key is not retained."""
+        expired, loss = self._expired_messages, self._store.cells[LOSS][message.owner]
+        stamps = [0, loss.stamp + 1 if loss else 0]
+        stamps += [expired[0].stamp + 1] if len(expired) == RING_SIZE else []
+        earlier = (*self._store.list_messages(message.owner), *expired)
+        return list_last_messages(message, earlier, max(stamps), self._directory.may_share_reader)
 
     def _compute_next_stamp(self, now_us: int) -> int:
         """Return a stamp that ranks a message of this boot above the ring and the loss cell."""

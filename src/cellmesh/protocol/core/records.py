@@ -54,6 +54,7 @@ SESSION_ID_BITS = 32
 CHAIN_ID_BITS = 12
 TEXT_HASH_BITS = 20
 MAX_LINK_COUNT = 7  # A new message has at most 2. A converted one may name more sessions.
+MAX_LAST_MESSAGE_COUNT = 16  # Each takes about 3 bytes.
 SITE_UNIT_M = 500  # Repeaters stand kilometres apart.
 LINK_LEVEL_BITS = 3
 LOST_LEVEL = (1 << LINK_LEVEL_BITS) - 1
@@ -64,6 +65,7 @@ CONVERTED_STAMP_OFFSET = 1 << 48
 
 Key = tuple[int, ...]
 Link = tuple[int, int]  # The session id and the number of a message of the same sender.
+LastMessages = tuple[tuple[int, Link], ...]  # Each with its recipient. See `last_messages.py`.
 
 
 class Cell(NamedTuple):
@@ -103,6 +105,7 @@ class Message(NamedTuple):
     is_urgent: bool = False
     needs_confirmation: bool = False
     position: tuple[int, int] | None = None  # The sender's grid point, if it is urgent.
+    last_messages: LastMessages | None = None
 
     @property
     def id(self) -> MessageId:
@@ -194,7 +197,8 @@ def _hash_fields(fields: tuple[Any, ...]) -> int:
 @lru_cache(maxsize=2048)
 def compute_fingerprint(fields: tuple[Any, ...]) -> int:
     """Return a 64-bit hash of a record, or of a tuple of records."""
-    return _hash_fields(fields)
+    # All versions of a message have the same `last_messages`.
+    return _hash_fields(fields[:-1] if isinstance(fields, Message) else fields)
 
 
 def compute_text_hash(identity: Cell | None, status: Cell | None, *others: Cell | None) -> int:

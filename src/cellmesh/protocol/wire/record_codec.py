@@ -18,6 +18,7 @@ from cellmesh.protocol.core.records import (
     LINK_LEVEL_BITS,
     LINKS,
     LOSS,
+    MAX_LAST_MESSAGE_COUNT,
     MAX_LINK_COUNT,
     POSITION,
     ROW_KINDS,
@@ -27,6 +28,8 @@ from cellmesh.protocol.core.records import (
     TELEMETRY,
     TEXT_HASH_BITS,
     Cell,
+    LastMessages,
+    Link,
     Message,
     Receipt,
     Record,
@@ -60,6 +63,8 @@ MAX_STAMP_CODE = 1 << 50  # Of a folded difference in milliseconds.
 STAMP_ORDER = 3
 ABSOLUTE_STAMP_ORDER = 32
 NUMBER_ORDER = 2
+DISTANCE_ORDER = 8
+LAST_MESSAGES_CODE = MAX_LINK_COUNT + 1  # In place of the code of the link count, which follows.
 
 
 class RecordContext(NamedTuple):
@@ -238,6 +243,27 @@ def read_id(reader: BitReader, context: RecordContext) -> tuple[int, int, int]:
     )
 
 
+def _write_last_messages(writer: BitWriter, last_messages: LastMessages, link: Link) -> None:
+    writer.write_unsigned(len(last_messages))
+    for recipient, (session_id, number) in last_messages:
+        write_recipient(writer, recipient)
+        _write_implied(writer, session_id, link[0], SESSION_ID_BITS)
+        writer.write_unsigned(link[1] - number, DISTANCE_ORDER)
+
+
+def _read_last_messages(reader: BitReader, link: Link) -> LastMessages:
+    return tuple(
+        (
+            read_recipient(reader),
+            (
+                _read_implied(reader, link[0], SESSION_ID_BITS),
+                link[1] - reader.read_unsigned(DISTANCE_ORDER, link[1] - 1),
+            ),
+        )
+        for _ in range(reader.read_unsigned(0, MAX_LAST_MESSAGE_COUNT))
+    )
+
+
 def _write_message(writer: BitWriter, message: Message, context: RecordContext) -> None:
     previous = context.previous
     if previous is not None and writer.write_flag(
@@ -251,6 +277,9 @@ def _write_message(writer: BitWriter, message: Message, context: RecordContext) 
         _write_stamp(writer, message.stamp, context.time_ms)
     write_recipient(writer, message.recipient)
     writer.write_unsigned(message.skip_count)
+    if message.last_messages is not None:
+        writer.write_unsigned(LAST_MESSAGES_CODE)
+        _write_last_messages(writer, message.last_messages, message.link)
     writer.write_unsigned((len(message.links) - 1) % (MAX_LINK_COUNT + 1))
     for session_id, number in message.links:
         _write_implied(writer, session_id, message.session_id, SESSION_ID_BITS)
@@ -274,12 +303,16 @@ def _read_message(reader: BitReader, context: RecordContext) -> Message:
         chain_id = _read_implied(reader, get_chain_id(session_id), CHAIN_ID_BITS)
         stamp = _read_stamp(reader, context.time_ms)
     recipient, skip_count = read_recipient(reader), reader.read_unsigned(0, number - 1)
+    last_messages = None
+    if (link_code := reader.read_unsigned(0, LAST_MESSAGES_CODE)) == LAST_MESSAGES_CODE:
+        last_messages = _read_last_messages(reader, (session_id, number))
+        link_code = reader.read_unsigned(0, MAX_LINK_COUNT)
     links = tuple(
         (
             _read_implied(reader, session_id, SESSION_ID_BITS),
             number - skip_count - 1 + reader.read_signed(),
         )
-        for _ in range((reader.read_unsigned(0, MAX_LINK_COUNT) + 1) % (MAX_LINK_COUNT + 1))
+        for _ in range((link_code + 1) % (MAX_LINK_COUNT + 1))
     )
     if any(link[1] < 1 or (link[0] == session_id and link[1] >= number) for link in links):
         raise MalformedFrameError(f"a message of {number=} has {links=}")
@@ -288,7 +321,7 @@ def _read_message(reader: BitReader, context: RecordContext) -> Message:
     needs_confirmation = reader.read_flag() if is_urgent else is_flagged
     position = read_value(reader, POSITION) if is_urgent and reader.read_flag() else None
     header = (owner, session_id, number, stamp, chain_id, recipient, skip_count, links)
-    return Message(*header, body, is_urgent, needs_confirmation, position)
+    return Message(*header, body, is_urgent, needs_confirmation, position, last_messages)
 
 
 def write_record(

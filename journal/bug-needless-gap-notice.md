@@ -1,0 +1,21 @@
+# A gap notice although the reader had missed nothing
+
+- **Found by:** a model tester.
+- **Symptom:** A reader failed to overhear a direct message between two others, and 128 more followed before the next channel message. It got a gap notice.
+- **Cause:** The reader follows the links through the headers of others' messages. That header had left every ring, so nothing said who its recipient was.
+- **Fix:** A message that follows 64 others without one to its own recipient lists the sender's last message to each recipient that may share a reader, less those among the last 64.
+  The sender has them, because it retains each one. A reader that has passed all of its own in the list passes an evicted range without a notice.
+- **Cost:** 1 byte, and about 3 for each entry, in those messages. All others are coded as before. A direct message has the list only if it has no link within its boot.
+- **Tests:** `test_evicted_message_to_another_reader_gives_no_gap_notice` and the three after it in tests/protocol/test_message_order.py.
+
+| Option | Why not |
+|---|---|
+| Request each missed header at once | Every radio would send a request for every direct message that it misses, and one that was off gains nothing |
+| A Bloom filter of the recipients | A reader that got one message of the run, and missed a later one to another, would still get the notice |
+| A link to the last message with the same recipient, in every message | It costs bits everywhere, and a channel message would overtake a retained direct one in silence |
+| Use the list as links, and skip the headers | Across a restart, a reader would take the skipped tip for a fork |
+| List numbers without their sessions | After a rollback that the sender cannot notice, the reader may have passed the same numbers of the lost disk |
+
+**Still open.** A header has a bounded size, so the list is omitted if it has over 16 entries (`test_evicted_messages_to_many_other_readers_give_no_gap_notice`).
+So it is where the sender cannot know them all: before its first message to that recipient after a lost disk, or after 128 direct messages have expired without a receipt.
+A reader on a channel that it was not provisioned with ignores the list, as it does a skip.
