@@ -21,3 +21,15 @@ that.
 `test_command_that_is_interrupted_while_it_draws_can_be_repeated`,
 `test_port_that_never_answers_is_refused`, `test_unusable_scheme_is_refused_without_a_traceback`,
 `test_task_of_a_frozen_worker_is_repeated`.
+
+## A stopped run process stalled a sweep
+
+**Found by** a model that read the fix above. After SIGSTOP of a run's process, local or under a Dask worker that kept its heartbeat, the sweep waited without end.
+
+**Cause:** The parent waited only for a reply or the end of the pipe. It also blocked, without noticing Ctrl-C, while it sent a large request to a stopped idle process.
+
+**Fix:** A thread does the exchange. The parent kills a process that `waitid` shows as stopped in 225 consecutive polls (45 s), and the run is repeated. Polls are counted, so Ctrl-Z on the whole sweep loses nothing.
+
+**Rejected:** A heartbeat from the process: a long call that holds the GIL on a loaded machine would look like a stop.
+
+**Tests:** `test_task_of_a_stopped_process_is_repeated`, `test_large_request_to_a_stopped_idle_process_is_repeated`.

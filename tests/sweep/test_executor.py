@@ -54,6 +54,28 @@ def test_task_of_a_killed_process_is_repeated(tmp_path):
     assert sweep.result(TIMEOUT_S) == [1, 4, 9]
 
 
+def test_task_of_a_stopped_process_is_repeated(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr("cellmesh.sweep.processes.MAX_STOPPED_POLL_COUNT", 2)
+    (tmp_path / "hold-1").touch()
+    sweep = start_sweep(create_tasks(tmp_path, [1]))
+    process_id, _ = wait_for_attempt(tmp_path, 1)
+    os.kill(process_id, signal.SIGSTOP)
+    wait_for_attempt(tmp_path, 1, 1)
+    (tmp_path / "hold-1").unlink()
+    assert sweep.result(TIMEOUT_S) == [1]
+    assert "its process stayed stopped" in caplog.text
+    assert not is_process_running(process_id)
+
+
+def test_large_request_to_a_stopped_idle_process_is_repeated(monkeypatch):
+    monkeypatch.setattr("cellmesh.sweep.processes.MAX_STOPPED_POLL_COUNT", 2)
+    with open_executor(1) as executor:
+        [(_, process_id)] = executor.run_tasks([Task(os.getpid, (), int, "cells", "process id")])
+        os.kill(process_id, signal.SIGSTOP)
+        [(_, size)] = executor.run_tasks([Task(len, (bytes(2**24),), int, "cells", "size")])
+    assert size == 2**24
+
+
 def test_task_that_kills_every_process_fails_the_sweep():
     with pytest.raises(SimulationError, match="of the task failed: its process was killed by SIGK"):
         run_sweep([Task(kill_own_process, (), int, "cells", "the task")])

@@ -17,6 +17,8 @@ from cellmesh.simulation.forking import describe_exit_status, raise_open_file_li
 from cellmesh.sweep.tasks import Reply, Request, Status
 
 CANCELLATION_POLL_INTERVAL_S = 0.2
+# Consecutive polls, not a duration: the time for which the whole sweep is stopped does not count.
+MAX_STOPPED_POLL_COUNT = 225
 DESCRIPTORS_PER_PROCESS = 6  # Two once it has started.
 
 
@@ -52,21 +54,37 @@ class WorkerProcess:
         return self._process.poll() is not None
 
     def run_request(self, request: Request, is_cancelled: Callable[[], bool]) -> Reply:
-        with contextlib.suppress(EOFError, OSError):
-            self._connection.send(request)
-            while not is_cancelled():
-                if self._connection.poll(CANCELLATION_POLL_INTERVAL_S):
-                    reply: Reply = self._connection.recv()
-                    return reply
-        self._process.kill()
-        return Reply(
-            Status.PROCESS_LOST, f"its process {describe_exit_status(self._process.wait())}"
-        )
+        """A thread does the exchange, because a stopped process also blocks a large transfer."""
+        stopped_poll_count = 0
+        with ThreadPoolExecutor(1) as threads:
+            exchange = threads.submit(self._exchange_request, request)
+            while stopped_poll_count < MAX_STOPPED_POLL_COUNT and not is_cancelled():
+                try:
+                    return exchange.result(CANCELLATION_POLL_INTERVAL_S)
+                except TimeoutError:
+                    stopped_poll_count = stopped_poll_count + 1 if self._is_stopped() else 0
+                except (EOFError, OSError):
+                    break
+            self._process.kill()
+        cause = describe_exit_status(self._process.wait())
+        if stopped_poll_count == MAX_STOPPED_POLL_COUNT:
+            cause = "stayed stopped, and was killed"
+        return Reply(Status.PROCESS_LOST, f"its process {cause}")
 
     def close(self) -> None:
         with self._process, self._connection:
             self._process.kill()
         shutil.rmtree(self._directory, ignore_errors=True)
+
+    def _exchange_request(self, request: Request) -> Reply:
+        self._connection.send(request)
+        reply: Reply = self._connection.recv()
+        return reply
+
+    def _is_stopped(self) -> bool:
+        options = os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT
+        state = os.waitid(os.P_PID, self._process.pid, options)
+        return state is not None and state.si_code == os.CLD_STOPPED
 
 
 class WorkerPool:
