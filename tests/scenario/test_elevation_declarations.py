@@ -108,6 +108,19 @@ def test_tile_that_a_merge_filled_with_zeros_is_a_void_but_a_shore_is_not(tmp_pa
         load_scenario(write_ridge_scenario(tmp_path, create_ridge() * (rows < 55)))
 
 
+@pytest.mark.parametrize("turn_count", range(4))
+def test_missing_tile_beside_low_ground_is_a_void_but_a_straight_shore_is_not(turn_count, tmp_path):
+    def load_lowland(is_ground):
+        values = (20 + (rows + columns) % 7) * is_ground
+        load_scenario(write_ridge_scenario(tmp_path, np.rot90(values, turn_count)))
+
+    rows, columns = np.indices((120, 120))
+    load_lowland(rows < 55 + (abs(columns - 60) // 40))
+    for is_ground in (rows < 55, (rows < 50) | (columns < 50)):
+        with pytest.raises(InputError, match="lacks no tile"):
+            load_lowland(is_ground)
+
+
 def test_sidecar_file_is_refused_if_it_changes_the_values(tmp_path):
     path = write_ridge_scenario(tmp_path) / "dem.tif.aux.xml"
     path.write_text("<PAMDataset><PAMRasterBand><Histograms/></PAMRasterBand></PAMDataset>")

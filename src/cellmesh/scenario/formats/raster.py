@@ -7,6 +7,7 @@ process it keeps GDAL out of the processes that fork nodes.
 import math
 import sys
 import warnings
+from collections.abc import Iterator
 
 import msgspec
 import numpy as np
@@ -17,7 +18,7 @@ from rasterio._err import CPLE_BaseError
 from rasterio.errors import NotGeoreferencedWarning, RasterioError
 
 from cellmesh.errors import InputError
-from cellmesh.scenario.elevation_grid import DecodedRaster
+from cellmesh.scenario.elevation_grid import SEA_LEVEL_TOLERANCE_M, DecodedRaster
 from cellmesh.scenario.elevation_units import UNIT_ADVICE, UNITS_M, parse_unit, resolve_unit
 from cellmesh.scenario.geometry import METRES_PER_DEGREE, compute_distance_m
 from cellmesh.scenario.limits import ELEVATION_RANGE_M, MAX_ELEVATION_CELL_COUNT, MIN_SEA_FLOOR_M
@@ -75,20 +76,44 @@ def read_elevations_m(dataset: rasterio.DatasetReader, file: ElevationFile) -> N
 
 
 def has_missing_tile(elevations_m: NDArray[np.float32], is_zero: NDArray[np.bool_]) -> bool:
-    """Return whether zeros end at a straight edge of uneven ground, as a merge fills a gap."""
+    """Return whether zeros end at a straight edge of uneven ground, as a merge fills a gap.
+
+    A shore can be straight too, so the edge must be a cliff, or the side of a rectangle.
+    """
     if not is_zero.any():
         return False
     for values_m, zeros in ((elevations_m, is_zero), (elevations_m.T, is_zero.T)):
-        for ground_m, beside in ((values_m[1:], zeros[:-1]), (values_m[:-1], zeros[1:])):
-            is_edge = beside & (ground_m >= MIN_TILE_EDGE_HEIGHT_M)
-            for row in np.flatnonzero(is_edge.sum(axis=1) >= MIN_TILE_EDGE_CELL_COUNT):
-                bounds = np.flatnonzero(np.diff(is_edge[row], prepend=False, append=False))
-                if any(
-                    end - start >= MIN_TILE_EDGE_CELL_COUNT and np.ptp(ground_m[row, start:end])
-                    for start, end in bounds.reshape(-1, 2)
-                ):
-                    return True
+        for ground_m, beside in ((values_m, zeros), (values_m[::-1], zeros[::-1])):
+            is_edge = beside[1:] & ~beside[:-1]
+            is_cliff = is_edge & (ground_m[:-1] >= MIN_TILE_EDGE_HEIGHT_M)
+            if any(iterate_straight_edges(is_cliff, ground_m)) or any(
+                np.median(ground_m[row, start:end]) > SEA_LEVEL_TOLERANCE_M
+                and is_rectangle_side(beside[row + 1 :], start, end)
+                for row, start, end in iterate_straight_edges(is_edge, ground_m)
+            ):
+                return True
     return False
+
+
+def iterate_straight_edges(
+    is_edge: NDArray[np.bool_], ground_m: NDArray[np.float32]
+) -> Iterator[tuple[int, int, int]]:
+    """Yield (row, start column, end column) of each long run of `is_edge` on uneven ground."""
+    for row in np.flatnonzero(is_edge.sum(axis=1) >= MIN_TILE_EDGE_CELL_COUNT):
+        bounds = np.flatnonzero(np.diff(is_edge[row], prepend=False, append=False))
+        for start, end in bounds.reshape(-1, 2):
+            if end - start >= MIN_TILE_EDGE_CELL_COUNT and np.ptp(ground_m[row, start:end]):
+                yield int(row), start, end
+
+
+def is_rectangle_side(is_zero: NDArray[np.bool_], start: int, end: int) -> bool:
+    """Return whether the zeros from `start` to `end` in row 0 span the file, or have a corner."""
+    block = is_zero[:MIN_TILE_EDGE_CELL_COUNT]
+    outer_columns = [column for column in (start - 1, end) if 0 <= column < block.shape[1]]
+    has_corner = len(block) == MIN_TILE_EDGE_CELL_COUNT and any(
+        not block[:, column].any() for column in outer_columns
+    )
+    return bool(block[:, start:end].all()) and (has_corner or not outer_columns)
 
 
 def convert_dataset(dataset: rasterio.DatasetReader, file: ElevationFile) -> DecodedRaster:
