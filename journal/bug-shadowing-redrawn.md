@@ -22,3 +22,18 @@ moves elsewhere.
 origin. Earlier releases refuse the key.
 
 **Tests:** tests/channel/test_grid_origin.py.
+
+## Open: a node list without the key
+
+A command sees only the present list. If no edit may change the link of two nodes, that link is a function of those two alone. Take two nodes of `millbrook` that share a cell of 0.1 degrees other than the median's.
+In the whole list their link is drawn from the median's cell, and in a list of only those two from their own. Removals lead from one list to the other, so a complete fix redraws or refuses one of the two.
+
+| Option | Result |
+|---|---|
+| Each node's squares start at its own rounded position | Complete, but it redraws every list that spans two cells: 13 of the 14 reference scenarios, unless each copy of them gets the key, and stored runs need the old rule beside it |
+| Refuse a list whose origin the removal of one node would move | It refuses 33%, 20% and 3% of 1,000 random lists of 5, 10 and 40 nodes within 10 km, at a user's first command. Removing two nodes at once still redraws |
+| The first option only for such lists | The expected failure would pass, but the redraw only moves to the edit that makes a list such a one |
+| Record the origin in a cache, or beside the list | The same files and seed would give other results on another machine, and an edited copy has no record |
+
+We kept the rule. A redraw is as valid as another seed's, so each answer is right by itself, and only a comparison of two commands misleads. `--without`, `--alternative` and `import` keep the links.
+`test_edit_of_a_bare_node_list_keeps_the_links` is the expected failure.
