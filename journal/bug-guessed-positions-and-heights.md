@@ -15,11 +15,15 @@ their cause. A single point that a track reaches and leaves at over 30 m/s, four
 and after, is a spike.
 
 **Rejected:** Refusing all of zone 18, which includes Washington, whose southern reading is open ocean.
-Comparing a height with the terrain, which a flat scenario lacks.
+Comparing a height only with the terrain, which a flat scenario lacks.
 
-**Cost:** Delaware and New Jersey need `18 north`. A summit under 45 m is still read as a mast.
+**Cost:** Delaware and New Jersey need `18 north`.
 
 **Tests:** tests/scenario/test_ambiguous_input.py, `test_distant_candidates_are_refused`.
 
 **The first fix refused titles with dates or frequencies,** as a model tester found. Only numbers within 3 degrees of a node now count as a position:
 `test_title_with_dates_or_frequencies_is_no_position`.
+
+**A summit under 45 m** was still read as a mast, so on terrain its height counted twice. A bare "Height" within 10 m of the elevation file's ground is now refused, for nodes and candidates:
+`test_height_that_equals_a_low_summit_is_refused`. On flat ground nothing counts twice, because a site's height and an antenna's are added. `import` has no ground to compare with; it writes the column as `antenna_height_m`.
+Refusing every bare "Height" would refuse the lists of masts that earlier releases read correctly.

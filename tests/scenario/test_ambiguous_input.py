@@ -1,16 +1,19 @@
 """Input with two readings gets a message that names the cause, and is never guessed."""
 
+import numpy as np
 import pytest
 
 from cellmesh.errors import InputError
 from cellmesh.planning.plans import Plan, describe_workload, list_preset_plans
 from cellmesh.planning.repeater_links import compute_margins_db
+from cellmesh.planning.site_candidates import read_candidates
 from cellmesh.scenario.geometry import METRES_PER_DEGREE
 from cellmesh.scenario.loading import load_scenario
 from cellmesh.scenario.model import Waypoint
 from cellmesh.scenario.position_text import parse_position
 from cellmesh.scenario.spikes import find_jumps
 from cellmesh.scenario.writing import write_scenario
+from tests.support.terrain import write_ridge_scenario
 
 
 def test_preset_that_a_written_scenario_overrides_is_refused(create_directory, tmp_path):
@@ -47,19 +50,26 @@ def test_measured_snr_loses_its_margin_under_a_wider_preset(create_directory):
     assert (narrow_db, wide_db) == pytest.approx((7.5, 4.5))
 
 
-class MarginKeptError(AssertionError):
-    """`links.csv` does not state the bandwidth at which its `snr_db` was measured."""
-
-
-@pytest.mark.xfail(strict=True, raises=MarginKeptError, reason="bug-overridden-settings.md")
-def test_measured_snr_loses_its_margin_after_an_edit_of_the_bandwidth(create_directory):
+@pytest.mark.parametrize("setting", ["bandwidth_khz = 500", 'preset = "LongTurbo"'])
+def test_measured_snr_loses_its_margin_after_an_edit_of_the_bandwidth(setting, create_directory):
     directory = create_directory({"links.csv": "from,to,snr_db\nanna,ridge,-10"})
     narrow_db = compute_margins_db(load_scenario(directory), [0, 1])[0, 1]
-    (directory / "scenario.toml").write_text("radio.bandwidth_khz = 500")
-    loss_db = narrow_db - compute_margins_db(load_scenario(directory), [0, 1])[0, 1]
-    assert -0.1 < loss_db < 3.1
-    if loss_db < 2.9:
-        raise MarginKeptError
+    (directory / "scenario.toml").write_text(f"radio.{setting}")
+    with pytest.raises(InputError, match=r"links.csv:2: .* from 250 to 500 kHz; .* bandwidth_khz"):
+        load_scenario(directory)
+    (directory / "links.csv").write_text("from,to,snr_db,bandwidth_khz\nanna,ridge,-10,250")
+    wide_db = compute_margins_db(load_scenario(directory), [0, 1])[0, 1]
+    assert narrow_db - wide_db == pytest.approx(3, abs=0.1)
+
+
+@pytest.mark.parametrize("bandwidth_khz", [62.5, 125, 250])
+def test_path_loss_does_not_follow_the_bandwidth_of_the_scenario(bandwidth_khz, create_directory):
+    files = {
+        "scenario.toml": f"radio.bandwidth_khz = {bandwidth_khz}",
+        "links.csv": "from,to,rssi,snr,Bandwidth (kHz)\nanna,ridge,,-10,125\nanna,ridge,-97,6,",
+    }
+    [link] = load_scenario(create_directory(files)).links
+    assert link.path_loss_db == pytest.approx(22 + (127 + 97) / 2, abs=0.05)
 
 
 @pytest.mark.parametrize("value", ["325 m", "6288 ft"])
@@ -73,6 +83,22 @@ def test_height_that_may_be_an_elevation_is_refused(value, create_directory):
 def test_height_of_a_mast_is_read(heading, height_m, create_directory):
     files = {"nodes.csv": f"name,kind,lat,lon,{heading}\npeak,repeater,46,8,{height_m}"}
     assert load_scenario(create_directory(files)).nodes[0].antenna_height_m == height_m
+
+
+@pytest.mark.parametrize("is_candidate", [False, True])
+def test_height_that_equals_a_low_summit_is_refused(is_candidate, tmp_path):
+    def read_height_m(heading, height_m):
+        path = tmp_path / ("summits.csv" if is_candidate else "valley/nodes.csv")
+        path.write_text(f"name,kind,lat,lon,{heading}\npeak,repeater,39.05,-120.95,{height_m}")
+        scenario = load_scenario(tmp_path / "valley")
+        [node] = read_candidates(path, scenario) if is_candidate else scenario.nodes
+        return node.antenna_height_m
+
+    write_ridge_scenario(tmp_path / "valley", np.full((120, 120), 38))
+    assert read_height_m("Height (m)", 12) == 12
+    assert read_height_m("Mast height (m)", 41) == 41
+    with pytest.raises(InputError, match=r":2: the column 'Height' has 41 m, .* 38 m in dem.tif"):
+        read_height_m("Height (m)", 41)
 
 
 def test_zone_18s_is_refused_only_where_chile_is_its_other_reading():

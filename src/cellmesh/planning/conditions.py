@@ -53,7 +53,7 @@ def _list_messages(scenario: Scenario) -> list[tuple[object, ...]]:
 
 
 def _list_links(scenario: Scenario, names: Container[str]) -> dict[frozenset[str], float]:
-    """Equal rows of `snr_db` or `rssi_dbm` give other losses at another bandwidth or power."""
+    """Equal rows of `snr_db` or `rssi_dbm` give other losses at another power or antenna gain."""
     losses_db = {
         frozenset((scenario.nodes[first].name, scenario.nodes[second].name)): loss_db
         for first, second, loss_db in scenario.links

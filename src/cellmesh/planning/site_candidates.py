@@ -22,7 +22,7 @@ from cellmesh.scenario.geometry import compute_distance_m
 from cellmesh.scenario.limits import MAX_DISTANCE_FROM_CENTRE_M
 from cellmesh.scenario.model import DEFAULT_TX_POWERS_DBM, Node, NodeKind, Scenario
 from cellmesh.scenario.names import get_lookup_key
-from cellmesh.scenario.node_file import read_node_entries
+from cellmesh.scenario.node_file import read_node_entries, refuse_ground_elevations
 
 BLOCK_COUNT = 400  # About so many equal squares cover the nodes, and each gives one candidate.
 MIN_BLOCK_SIDE_M = 200
@@ -41,7 +41,8 @@ def iterate_site_names(scenario: Scenario) -> Iterator[str]:
 def read_candidates(path: Path, scenario: Scenario) -> list[Node]:
     used_keys = {get_lookup_key(node.name) for node in scenario.nodes}
     candidates = []
-    for location, node in read_node_entries(path, NodeKind.REPEATER):
+    entries = read_node_entries(path, NodeKind.REPEATER)
+    for location, node, _ in entries:
         if node.kind is not NodeKind.REPEATER:
             raise location.create_error(f"kind={node.kind}, but a candidate must be a repeater")
         if get_lookup_key(node.name) in used_keys:
@@ -55,6 +56,7 @@ def read_candidates(path: Path, scenario: Scenario) -> list[Node]:
             validate_elevations(terrain, [*scenario.nodes, *candidates])
         except InputError as error:
             raise InputError(f"{path}: {error}") from error
+        refuse_ground_elevations(entries, terrain)
     return candidates
 
 

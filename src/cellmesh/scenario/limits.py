@@ -14,6 +14,7 @@ MAX_ABSOLUTE_LATITUDE = 85  # Distances use a planar projection, which fails at 
 MAX_DURATION_S = 7 * 24 * 3600
 MAX_TIME_S = 10**8  # Of a row. It excludes Unix timestamps.
 MAX_CLOCK_STEP_S = 100 * 365 * 24 * 3600
+BANDWIDTH_RANGE_KHZ = (7.8, 1625)
 MAX_SEED = 2**63 - 1
 MAX_WAYPOINT_COUNT = 1_000_000
 MAX_MESSAGE_COUNT = 200_000

@@ -8,7 +8,13 @@ from pathlib import Path
 from cellmesh.scenario import limits
 from cellmesh.scenario.formats.selection import read_table
 from cellmesh.scenario.header import Schema
-from cellmesh.scenario.link_snrs import SNR_RANGE_DB, estimate_signal_dbm, remove_unknown_snrs
+from cellmesh.scenario.link_snrs import (
+    SNR_RANGE_DB,
+    SNR_SATURATION_DB,
+    estimate_signal_dbm,
+    parse_measured_bandwidth_khz,
+    remove_unknown_snrs,
+)
 from cellmesh.scenario.model import Link, RadioConfig
 from cellmesh.scenario.names import NodeLookup
 from cellmesh.scenario.spaced_rows import refuse_spaced_rows
@@ -16,9 +22,9 @@ from cellmesh.scenario.table import Row
 
 MEASUREMENT_RANGES = {"path_loss_db": (0, 250), "rssi_dbm": (-160, -10), "snr_db": SNR_RANGE_DB}
 LINK_SCHEMA = Schema(
-    columns=("from", "to", *MEASUREMENT_RANGES, "blocked"),
+    columns=("from", "to", *MEASUREMENT_RANGES, "blocked", "bandwidth_khz"),
     required_column_count=2,
-    numeric_columns=tuple(MEASUREMENT_RANGES),
+    numeric_columns=(*MEASUREMENT_RANGES, "bandwidth_khz"),
     max_row_count=limits.MAX_LINK_COUNT,
     synonyms={
         "from": ("sender",),
@@ -26,6 +32,7 @@ LINK_SCHEMA = Schema(
         "path_loss_db": ("path_loss",),
         "rssi_dbm": ("rssi",),
         "snr_db": ("snr",),
+        "bandwidth_khz": ("bandwidth",),
     },
 )
 
@@ -45,8 +52,12 @@ def parse_path_loss_db(row: Row, budget_dbm: float, radio: RadioConfig) -> float
         )
     if not has_reception:
         return values.get("path_loss_db", math.inf)
-    snr_db = values.get("snr_db", math.inf)
-    return budget_dbm - estimate_signal_dbm(radio, values.get("rssi_dbm"), snr_db)
+    rssi_dbm, snr_db = values.get("rssi_dbm"), values.get("snr_db", math.inf)
+    signal_dbm = estimate_signal_dbm(radio, rssi_dbm, snr_db)
+    if rssi_dbm is None or snr_db < SNR_SATURATION_DB:  # The estimate rests on the noise floor.
+        bandwidth_ratio = parse_measured_bandwidth_khz(row, radio) / radio.bandwidth_khz
+        signal_dbm += 10 * math.log10(bandwidth_ratio)
+    return budget_dbm - signal_dbm
 
 
 def read_links(path: Path, lookup: NodeLookup, radio: RadioConfig) -> tuple[Link, ...]:

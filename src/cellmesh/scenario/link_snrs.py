@@ -2,6 +2,7 @@
 
 import logging
 
+from cellmesh.scenario.limits import BANDWIDTH_RANGE_KHZ
 from cellmesh.scenario.model import RadioConfig
 from cellmesh.scenario.source import format_locations, warn_of_skipped
 from cellmesh.scenario.table import Row, Table
@@ -13,6 +14,20 @@ MAX_SNR_SHORTFALL_DB = 5  # Allows for the error of a modem's estimate near its 
 SNR_SATURATION_DB = 5
 
 logger = logging.getLogger(__name__)
+
+
+def parse_measured_bandwidth_khz(row: Row, radio: RadioConfig) -> float:
+    """Return the bandwidth at which the row's `snr_db` was measured.
+
+    Only the default may be omitted: any other may have been set after the measurement.
+    """
+    default_khz = RadioConfig().bandwidth_khz
+    if not row.get_text("bandwidth_khz") and radio.bandwidth_khz != default_khz:
+        raise row.create_error(
+            f"snr_db depends on the bandwidth, and scenario.toml changes that from {default_khz:g} "
+            f"to {radio.bandwidth_khz:g} kHz; state the measurement's in a column bandwidth_khz"
+        )
+    return row.parse_number("bandwidth_khz", *BANDWIDTH_RANGE_KHZ, default_khz)
 
 
 def estimate_signal_dbm(radio: RadioConfig, rssi_dbm: float | None, snr_db: float) -> float:

@@ -19,7 +19,7 @@ from cellmesh.scenario.link_file import read_links
 from cellmesh.scenario.message_file import read_messages
 from cellmesh.scenario.model import MAX_GRID_ORIGIN_DISTANCE_M, Scenario, Settings
 from cellmesh.scenario.names import NodeLookup
-from cellmesh.scenario.node_file import read_nodes
+from cellmesh.scenario.node_file import read_node_entries, read_nodes, refuse_ground_elevations
 from cellmesh.scenario.notices import log_notices, warn_of_idle_time
 from cellmesh.scenario.settings_file import read_settings
 from cellmesh.scenario.track_file import read_tracks
@@ -89,7 +89,8 @@ def read_files(
     duration_s = own_duration_s if duration_s is None else duration_s
     scenario = replace(scenario, settings=replace(scenario.settings, duration_s=duration_s))
     with errors.capture_error():
-        lookup = NodeLookup(read_nodes(paths["nodes"], is_stored))
+        entries = read_node_entries(paths["nodes"], None, is_stored)
+        lookup = NodeLookup([entry.node for entry in entries])
         readers: dict[str, Callable[[Path, NodeLookup], Any]] = {
             "links": partial(read_links, radio=scenario.settings.radio),
             "events": partial(read_events, is_stored=is_stored),
@@ -111,6 +112,8 @@ def read_files(
         settings = replace(scenario.settings, terrain=replace(terrain, is_unchecked=True))
         scenario = replace(scenario, settings=settings)
         validate_terrain(scenario, files.elevation_paths, is_stored)
+    if terrain := scenario.settings.terrain:
+        refuse_ground_elevations(entries, terrain)
     return scenario, own_duration_s
 
 

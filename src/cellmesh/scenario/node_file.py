@@ -18,6 +18,7 @@ from cellmesh.scenario.model import (
     BROADCAST_CHANNEL,
     DEFAULT_ANTENNA_HEIGHTS_M,
     DEFAULT_TX_POWERS_DBM,
+    ElevationFile,
     Node,
     NodeKind,
     compute_centre,
@@ -61,6 +62,8 @@ NODE_SCHEMA = Schema(
 )
 ANTENNA_HEIGHT_RANGE_M = (0.1, 999)
 MAX_UNQUALIFIED_HEIGHT_M = 45  # Few masts are higher, and few summits lower.
+HEIGHT_ADVICE = "rename it to 'Antenna height' or to 'Elevation', with its unit"
+MAX_ELEVATION_ERROR_M = 10  # Of an elevation file, whose cells also flatten a summit.
 MAX_TITLE_OFFSET_DEGREES = 3
 SITE_HEIGHT_RANGE_M = (0, 3000)
 ANTENNA_GAIN_RANGE_DBI = (-30, 30)
@@ -78,6 +81,7 @@ logger = logging.getLogger(__name__)
 class NodeEntry(NamedTuple):
     location: Location
     node: Node
+    is_height_unqualified: bool  # The antenna's height is from a column headed only "Height".
 
 
 def parse_channels(row: Row, kind: NodeKind) -> tuple[str, ...]:
@@ -123,17 +127,22 @@ def parse_tx_power_dbm(row: Row, kind: NodeKind) -> int:
     return int(power_dbm)
 
 
+def find_unqualified_height_heading(row: Row) -> str | None:
+    """A list of summits heads its elevations with "Height" too. Return None for an empty cell."""
+    if not row.get_text("antenna_height_m"):
+        return None
+    heading = row.header.cells[row.header.columns["antenna_height_m"].cell_index]
+    return heading if split_heading(heading)[0] == "height" else None
+
+
 def parse_antenna_height_m(row: Row, kind: NodeKind) -> float:
-    """A list of summits heads its elevations with "Height" too."""
     default_m = DEFAULT_ANTENNA_HEIGHTS_M[kind]
-    column = row.header.columns.get("antenna_height_m")
-    heading = row.header.cells[column.cell_index] if column else ""
-    if split_heading(heading)[0] == "height":
+    if heading := find_unqualified_height_heading(row):
         height_m = row.parse_length_m("antenna_height_m", *limits.ELEVATION_RANGE_M, default_m)
         if height_m > MAX_UNQUALIFIED_HEIGHT_M:
             raise row.create_error(
                 f"the column {quote_value(heading)} has {height_m:g} m, which may be the ground's "
-                "elevation; rename it to 'Antenna height' or to 'Elevation', with its unit"
+                f"elevation; {HEIGHT_ADVICE}"
             )
     return row.parse_length_m("antenna_height_m", *ANTENNA_HEIGHT_RANGE_M, default_m)
 
@@ -166,11 +175,11 @@ def remove_distant_nodes(entries: list[NodeEntry]) -> list[LocatedError]:
     """Return an error for each outlier. Each displaces the centre, so they are removed in turn."""
     errors = []
     while entries:
-        centre = compute_centre([node for _, node in entries])
-        distances_m = [compute_distance_m(node.coordinates, centre) for _, node in entries]
+        centre = compute_centre([entry.node for entry in entries])
+        distances_m = [compute_distance_m(entry.node.coordinates, centre) for entry in entries]
         if max(distances_m) <= limits.MAX_DISTANCE_FROM_CENTRE_M:
             break
-        location, node = entries.pop(distances_m.index(max(distances_m)))
+        location, node, _ = entries.pop(distances_m.index(max(distances_m)))
         errors.append(location.create_error(describe_outlier(node.coordinates, max(distances_m))))
     return errors
 
@@ -206,7 +215,7 @@ def read_node_entries(
         if node.coordinates == NO_FIX and not is_stored:
             without_fix.append(row.location)
             continue
-        entries.append(NodeEntry(row.location, node))
+        entries.append(NodeEntry(row.location, node, bool(find_unqualified_height_heading(row))))
         if not row.get_text("kind") and not default_kind:
             without_kind.append(row.location)
     for row in table.title_rows:
@@ -237,8 +246,24 @@ def read_node_entries(
     return entries
 
 
-def read_nodes(path: Path, is_stored: bool = False) -> list[Node]:
-    return [entry.node for entry in read_node_entries(path, None, is_stored)]
+def refuse_ground_elevations(entries: Sequence[NodeEntry], terrain: ElevationFile) -> None:
+    """Refuse an unqualified height that equals the elevation of the ground at its node."""
+    from cellmesh.scenario.elevation_grid import decode_elevations, list_coordinates
+
+    grid = decode_elevations(terrain)
+    for location, node, _ in (entry for entry in entries if entry.is_height_unqualified):
+        [ground_m] = grid.interpolate_elevations_m(
+            grid.locate_cells(*list_coordinates([node])[1].T)
+        )
+        if abs(node.antenna_height_m - ground_m) <= MAX_ELEVATION_ERROR_M:
+            raise location.create_error(
+                f"the column 'Height' has {node.antenna_height_m:g} m, which may be the ground's "
+                f"elevation, {ground_m:.0f} m in {terrain.name}; {HEIGHT_ADVICE}"
+            )
+
+
+def read_nodes(path: Path) -> list[Node]:
+    return [entry.node for entry in read_node_entries(path, None)]
 
 
 def merge_node_lists(paths: Sequence[Path], default_kind: NodeKind | None) -> list[Node]:

@@ -10,7 +10,12 @@ from typing import Any
 from cellmesh.errors import InputError
 from cellmesh.scenario.elevation_file import ELEVATION_KEY, read_terrain_table
 from cellmesh.scenario.error_log import ErrorLog
-from cellmesh.scenario.limits import MAX_ABSOLUTE_LATITUDE, MAX_DURATION_S, MAX_SEED
+from cellmesh.scenario.limits import (
+    BANDWIDTH_RANGE_KHZ,
+    MAX_ABSOLUTE_LATITUDE,
+    MAX_DURATION_S,
+    MAX_SEED,
+)
 from cellmesh.scenario.model import REFERENCE_SENSITIVITY_DBM, Settings
 from cellmesh.scenario.presets import get_preset_values
 from cellmesh.scenario.source import Location, format_suggestion, quote_value, read_text
@@ -22,7 +27,7 @@ VALUE_RANGES: dict[str, tuple[float, float]] = {
     "duration_s": (1, MAX_DURATION_S),
     "radio.frequency_mhz": (100, 2500),
     "radio.spreading_factor": (7, 12),
-    "radio.bandwidth_khz": (7.8, 1625),
+    "radio.bandwidth_khz": BANDWIDTH_RANGE_KHZ,
     "radio.coding_rate": (5, 8),
     "radio.preamble_symbols": (6, 1024),
     "radio.sensitivity_dbm": (-160, -50),

@@ -40,6 +40,7 @@ COLUMN_UNITS = {
     "longitude": "°",
     "rssi_dbm": "dbm",
     "snr_db": "db",
+    "bandwidth_khz": "khz",
     "path_loss_db": "db",
     "tx_power_dbm": "dbm",
     "antenna_gain_dbi": "dbi",

@@ -93,9 +93,9 @@ def write_files(scenario: Scenario, directory: Path) -> None:
         directory / "links.csv",
         LINK_SCHEMA,
         (
-            (names[first], names[second], None, None, None, "yes")
+            (names[first], names[second], None, None, None, "yes", None)
             if math.isinf(loss_db)
-            else (names[first], names[second], loss_db, None, None, None)
+            else (names[first], names[second], loss_db, None, None, None, None)
             for first, second, loss_db in scenario.links
         ),
     )
