@@ -6,4 +6,19 @@
 - **Fix:** A message leaves the ring when 128 of *one* chain outrank it. With one chain nothing changes, and the result still depends only on the set of messages.
 - **Rejected:** raising the new disk's messages, because an old backup looks the same and would evict a whole later ring; and a ring for each chain, which would keep each lost disk's for ever.
 - **Cost:** after a wipe or `cellmesh restore`, up to 127 more messages for each chain, until the new one has a whole ring.
-- **Tests:** `test_recovered_message_evicts_no_later_one_of_a_lagging_clock`, `test_whole_ring_of_a_new_disk_evicts_the_messages_of_the_lost_one`. One case is [open](open-message-bugs.md).
+- **Tests:** `test_recovered_message_evicts_no_later_one_of_a_lagging_clock`, `test_whole_ring_of_a_new_disk_evicts_the_messages_of_the_lost_one`.
+
+## A rank is no proof
+
+That rule still let a whole ring of the lost disk evict the new one's messages. The fault search found the same mistake within a chain (seeds 1001392, 1000867 and 1004963 with `--fire-day --season`): a rolled-back disk stamped
+its pending messages again, they counted as later, and as many acknowledged ones left every ring too early.
+
+- **Fix:** Only messages that were provably sent later count. In the same chain, that takes a number that is not lower. Across chains, the sender's `LOSS` must cover the message, and 128 of one chain must be above it.
+  A node evicts when `LOSS` arrives too, so the result is still independent of the order.
+- **Rejected:** `FORK` in place of `LOSS`, because any reader writes it, also at a message of the lagging disk; and equal numbers in a session as the only new proof, which misses a pending message of an earlier boot.
+- **Cost:** a lost disk's ring stays until 128 messages follow its `LOSS`. If the sender never learns of the loss, it stays like a dead sender's.
+- **Limit:** the lost disk may have had a `LOSS` of its own that is above the new disk's lagging stamps. That takes two lost disks and a clock that lags by more than a ring's time.
+- **Tests:** the two above, `test_restamped_messages_of_a_backup_evict_no_later_one`, `test_restored_sender_refuses_a_ring_above_a_pending_message_of_its_backup`.
+
+In seed 1002889 a backup's message waited for a walk-in's key. The lost disk had let it expire, the restored one sealed it, and the recovered ring then evicted it while it was pending.
+A raised stamp now evicts nothing, so the sender raises such a message (`test_lost_ring_evicts_no_pending_message_that_only_the_backup_has_sealed`).

@@ -2,9 +2,6 @@
 
 Each has an expected failure.
 
-**A whole ring of a lost disk evicts a later one.** This is what [the rule for chains](bug-recovered-message-evicts-ring.md) leaves: the new disk's clock lags so far that all 128 messages of the lost disk outrank its own,
-and it has restarted before it hears them. An old backup that is restored after a wipe looks the same. Test: `test_recovered_message_evicts_no_later_one_of_a_lagging_clock`.
-
 **A message's only holder drops it before any node knows of the fork.** This is what [the rule for forks](bug-unnoticed-restore-displaces-message.md) leaves: the holder is away while the rolled-back sender
 sends two rings, and then hears the newest message first. It cannot tell that from a plain restart. Offering each message once before it is dropped would cost every reader that returns from a long absence.
 Test: `test_message_of_an_absent_holder_outlasts_two_rings_of_an_unnoticed_restore`.

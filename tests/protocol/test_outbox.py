@@ -1,8 +1,10 @@
 """A sender's ring, the states of its messages, and their receipts."""
 
+import msgspec
 import pytest
 
-from cellmesh.protocol.core.records import MEMBER
+from cellmesh.protocol.core.outbox import RESTORED_KEY
+from cellmesh.protocol.core.records import LOSS, MEMBER
 from cellmesh.protocol.effects import (
     MessageAcknowledged,
     MessageConfirmed,
@@ -11,7 +13,6 @@ from cellmesh.protocol.effects import (
 )
 from cellmesh.protocol.interface import WriteState
 from cellmesh.protocol.values import RING_SIZE, WriteRefusedError
-from tests.support.open_bugs import check_limit, expect_miss
 
 MessageEvent = MessageAcknowledged | MessageExpired | ReceiptReceived
 
@@ -135,10 +136,7 @@ def test_receipts_reach_a_sender_that_filled_its_ring_while_cut_off(ana, ben, ri
     assert sorted(confirmed_ids) == [each.id for each in messages]
 
 
-@pytest.mark.parametrize(
-    "lost_count",
-    [1, RING_SIZE - 1, pytest.param(RING_SIZE, marks=expect_miss("journal/open-message-bugs.md"))],
-)
+@pytest.mark.parametrize("lost_count", [1, RING_SIZE - 1, RING_SIZE])
 def test_recovered_message_evicts_no_later_one_of_a_lagging_clock(ana, ben, timeline, lost_count):
     timeline.advance(600)
     recovered = [ana.send_acknowledged_message("ben", "lost disk") for _ in range(lost_count)]
@@ -149,19 +147,68 @@ def test_recovered_message_evicts_no_later_one_of_a_lagging_clock(ana, ben, time
     expired = ana.take_events(MessageExpired)
     ben.receive_all(ana)
     entries = [each.split()[0] for each in ben.take_inbox_entries()]
-    assert entries.count("lost") == lost_count
-    assert ("gap" in entries) == bool(expired)
-    check_limit([len(expired), len(messages) - entries.count("later")], 0, RING_SIZE)
+    assert (entries.count("lost"), entries.count("later")) == (lost_count, len(messages))
+    assert ("gap" in entries, expired) == (False, [])
 
 
-def test_whole_ring_of_a_new_disk_evicts_the_messages_of_the_lost_one(ana, ridge):
+@pytest.mark.parametrize("is_loss_first", [False, True])
+def test_whole_ring_of_a_new_disk_evicts_the_messages_of_the_lost_one(ana, ridge, is_loss_first):
+    """Only the loss cell tells a holder which of the two disks is the lost one."""
     lost = [ana.send_acknowledged_message("ben", "lost disk") for _ in range(RING_SIZE)]
     ana.wipe()
     later = [ana.send_acknowledged_message("ben", "later") for _ in range(RING_SIZE)]
-    ridge.merge_records(*lost, *later[:-1])
+    ana.merge_records(lost[-1])
+    loss = ana.get_cell(ana, LOSS)
+    ridge.merge_records(*[loss] * is_loss_first, *lost, *later[:-1])
     assert len(ridge.state.store.rings[ana.address]) == 2 * RING_SIZE - 1
-    ridge.merge_records(later[-1], *lost)
-    assert set(ridge.state.store.list_messages(ana.address)) == {lost[-1], *later}
+    ridge.merge_records(later[-1], *lost, loss)
+    for node in (ana, ridge):
+        assert set(node.state.store.rings[ana.address].values()) == set(later)
+        assert set(node.state.store.list_messages(ana.address)) == {lost[-1], *later}
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_restamped_messages_of_a_backup_evict_no_later_one(ana, ridge, is_restarted):
+    """They were sent before the clock was set, so the restored disk stamps them again."""
+    ana.boot({}, is_clock_set=False)
+    first = [ana.send_message("#all", "first") for _ in range(2)]
+    snapshot = ana.take_snapshot()
+    ana.state.note_clock(None, ana.now_us)
+    for message in first:
+        ana.state.note_held_elsewhere(ana.state.store.get_record(message.key))
+    if is_restarted:
+        ana.restart()
+    later = [ana.send_acknowledged_message("#all", "later") for _ in range(RING_SIZE)]
+    ridge.merge_records(*later)
+    ridge.receive_all(ana.restart(snapshot))
+    ana.receive_all(ridge)
+    for node in (ana, ridge):
+        assert set(later) <= set(node.state.store.list_messages(ana.address))
+
+
+def test_restored_sender_refuses_a_ring_above_a_pending_message_of_its_backup(ana):
+    """It has no loss cell until its clock is set."""
+    pending = ana.send_message("#all", "pending")
+    ana.boot(ana.take_snapshot() | {RESTORED_KEY: msgspec.msgpack.encode(True)}, False)
+    for _ in range(RING_SIZE - 1):
+        ana.send_message("#all", "later")
+    with pytest.raises(WriteRefusedError, match="ring is full"):
+        ana.send_message("#all", "refused")
+    ana.state.note_clock(None, ana.now_us)
+    assert pending.key in ana.state.unacknowledged
+
+
+def test_lost_ring_evicts_no_pending_message_that_only_the_backup_has_sealed(ana, dee):
+    ana.state.note_alive([dee.address], ana.now_us, ana.now_us)
+    unsealed = ana.send_message("dee", "unsealed")
+    snapshot = ana.take_snapshot()
+    ana.restart()
+    lost = [ana.send_acknowledged_message("#all", "lost") for _ in range(RING_SIZE)]
+    ana.restart(snapshot).take_events()
+    ana.merge_records(dee.get_cell(dee, MEMBER), *lost)
+    assert ana.take_events(MessageExpired) == []
+    assert unsealed.key in ana.state.unacknowledged
+    assert set(lost) <= set(ana.state.store.list_messages(ana.address))
 
 
 def test_pending_message_of_a_backup_evicts_none_of_the_later_ring(ana):

@@ -481,6 +481,7 @@ class NodeState:
                 self._inbox.note_fork(cell)
             elif kind == LOSS:
                 self.presence.note_loss(owner, now_us)
+                self._apply_loss(owner, now_us)
                 self._displaced_places.publish_cells(owner)
             elif kind in DISPLACED_KINDS and owner == self._context.address:
                 self._owner.move_place(cell, now_us)
@@ -518,6 +519,7 @@ class NodeState:
 
     def _write_loss(self, stamp: int, now_us: int) -> None:
         self._owner.report_loss(stamp, self._outbox.find_intact_stamp(stamp), now_us)
+        self._apply_loss(self._context.address, now_us)
 
     def _lower_intact_stamp(self, now_us: int) -> None:
         """Call this after an own message or loss cell is merged, which may disprove the value."""
@@ -573,11 +575,23 @@ class NodeState:
         if merged is not None:
             self._inbox.advance_cursor(sender, now_us)
             store.release_superseded_messages(merged)
-            for oldest in [merged] if is_below_ring else store.list_excess_messages(merged):
-                self._gaps.resolve_message(oldest, now_us)
-                store.evict_message(oldest)
-                self._inbox.advance_cursor(sender, now_us)
-            self._gaps.skip_expired_holes(sender, now_us)
+            excess = [merged] if is_below_ring else store.list_excess_messages(merged)
+            self._evict_messages(sender, excess, now_us)
+
+    def _evict_messages(self, sender: int, messages: list[Message], now_us: int) -> None:
+        for oldest in messages:
+            self._gaps.resolve_message(oldest, now_us)
+            self.store.evict_message(oldest)
+            self._inbox.advance_cursor(sender, now_us)
+        self._gaps.skip_expired_holes(sender, now_us)
+
+    def _apply_loss(self, sender: int, now_us: int) -> None:
+        """Evict what a new loss cell proves to be a whole ring behind."""
+        if message := next(iter(self.store.rings.get(sender, {}).values()), None):
+            if sender == self._context.address:
+                self._outbox.trim_ring(message)
+            else:
+                self._evict_messages(sender, self.store.list_excess_messages(message), now_us)
 
     def _report_evictions(self, now_us: int) -> None:
         """Readers wait without a timeout for whatever a message above the loss cell links to."""

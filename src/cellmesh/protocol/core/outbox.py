@@ -8,7 +8,7 @@ from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.core.clock import MeshClock
 from cellmesh.protocol.core.directory import BodyCodec, Directory
 from cellmesh.protocol.core.last_messages import list_last_messages
-from cellmesh.protocol.core.recipients import get_name_code, is_direct
+from cellmesh.protocol.core.recipients import FIRST_NAME_CODE, get_name_code, is_direct
 from cellmesh.protocol.core.records import (
     LOSS,
     MAX_LINK_COUNT,
@@ -124,11 +124,10 @@ class Outbox:
             needs_confirmation,
             position,
         )
-        for oldest in self._store.list_excess_messages(message):
-            if self.get_state(oldest.link) is WriteState.PENDING and oldest.body is not None:
-                raise WriteRefusedError(
-                    f"the ring is full: the oldest of its {RING_SIZE} messages is unacknowledged"
-                )
+        if self._may_evict_pending_message(message):
+            raise WriteRefusedError(
+                f"the ring is full: the oldest of its {RING_SIZE} messages is unacknowledged"
+            )
         skip_count, links = self._link_message(recipient, message.number)
         message = message._replace(skip_count=skip_count, links=links)
         message = message._replace(last_messages=self._list_last_messages(message))
@@ -138,7 +137,7 @@ class Outbox:
         self._store_sent(SentMessage(link, WriteState.PENDING, not self._clock.is_set, unsealed))
         self._store.add_message(message)
         self._store.note_created(message, now_us)
-        self._trim_ring(message)
+        self.trim_ring(message)
         return message
 
     def seal_waiting_messages(self) -> None:
@@ -181,7 +180,7 @@ class Outbox:
             self._follow_message(message)
         self._clock.note_stamp(message.stamp)
         if (merged := self._store.add_message(message)) is not None:
-            self._trim_ring(merged)
+            self.trim_ring(merged)
         return not is_known
 
     def find_unrelated_send(self, recovered: Message) -> Message | None:
@@ -272,6 +271,15 @@ class Outbox:
     def _get_id(self, link: Link) -> MessageId:
         return MessageId(self._context.address, *link)
 
+    def _may_evict_pending_message(self, added: Message) -> bool:
+        """One of another chain leaves the ring only once the loss cell is written."""
+        if not (pending := self.list_pending_messages()):
+            return False
+        ranks = (each.rank for each in self._ring.values() if each.chain_id == added.chain_id)
+        return sum(rank > pending[0].rank for rank in ranks) >= RING_SIZE - 1 or any(
+            is_ring_ahead(added, each) for each in pending
+        )
+
     def _lacks_predecessor(self, message: Message) -> bool:
         skipped = [(message.session_id, message.number - 1)][: message.skip_count]
         return any(
@@ -345,7 +353,8 @@ class Outbox:
     def _outrank_message(self, recovered: Message, now_us: int) -> None:
         """Raise the messages that are later than `recovered`, or pending, so none is evicted.
 
-        A lower number of its chain is pending only in the backup, and would evict a later message.
+        A lower number of its chain is pending only in the backup, unless the lost disk had no key
+        to seal it with.
         """
         raised = [
             each
@@ -354,7 +363,11 @@ class Outbox:
             or (
                 self.get_state(each.link) is WriteState.PENDING
                 and each.session_id != recovered.session_id
-                and (each.chain_id != recovered.chain_id or each.number >= recovered.number)
+                and (
+                    each.chain_id != recovered.chain_id
+                    or each.number >= recovered.number
+                    or (each.recipient >= FIRST_NAME_CODE and each.body is not None)
+                )
             )
         ]
         if raised and raised[0].stamp <= recovered.stamp:
@@ -377,7 +390,7 @@ class Outbox:
                 chain.chain_id, chain.number = recovered.chain_id, recovered.number
         self._context.store_record(CHAIN_KEY, chain)
 
-    def _trim_ring(self, added: Message) -> None:
+    def trim_ring(self, added: Message) -> None:
         for oldest in self._store.list_excess_messages(added):
             # A lost disk has sent `added`, which it would have refused while `oldest` was pending.
             is_same_boot = added.session_id == oldest.session_id

@@ -10,7 +10,7 @@ disk, several messages can be the last.
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from itertools import chain
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
@@ -52,17 +52,19 @@ def _get_ring_size(receipt: Receipt) -> int:
     return CELL_RECEIPT_COUNT if receipt.recipient == receipt.owner else RING_SIZE
 
 
-def _find_min_rank(messages: Iterable[Message]) -> tuple[int, ...]:
-    """Return the rank below which one chain has a whole ring of later messages, or else ().
+def _is_outranked(message: Message, higher: Collection[Message], loss_stamp: int) -> bool:
+    """Return whether a whole ring of one chain in `higher` was sent after `message`.
 
-    Two chains do not add up, because their stamps may be on different clocks.
+    A rank alone proves no order, since a disk's clock may lag, and a restored disk raises its old
+    stamps. A number proves it within a chain, and the sender's loss cell across a lost disk.
     """
-    counts = Counter[int]()
-    for message in sorted(messages, key=lambda each: each.rank, reverse=True):
-        counts[message.chain_id] += 1
-        if counts[message.chain_id] == RING_SIZE:
-            return message.rank
-    return ()
+    is_converted = message.stamp < 0  # Its number counts in its session only.
+    same_count = sum(
+        each.chain_id == message.chain_id and (each.number >= message.number or is_converted)
+        for each in higher
+    )
+    counts = Counter(each.chain_id for each in higher if message.stamp <= loss_stamp < each.stamp)
+    return max((same_count, *counts.values())) >= RING_SIZE
 
 
 def supersedes_message(later: Message, message: Message, fork_stamp: int = -1) -> bool:
@@ -218,10 +220,11 @@ class RecordStore:
             return is_full and all(each.rank > record.rank for each in receipts.values())
         if record.link in (ring := self.rings.get(record.owner, {})):
             return False
-        return any(is_ring_ahead(each, record) for each in ring.values()) or (
-            len(ring) >= RING_SIZE
-            and bool(_find_min_rank(each for each in ring.values() if each.rank > record.rank))
-        )
+        if len(ring) >= RING_SIZE:
+            higher = [each for each in ring.values() if each.rank > record.rank]
+            if _is_outranked(record, higher, self._get_loss_stamp(record.owner)):
+                return True
+        return any(is_ring_ahead(each, record) for each in ring.values())
 
     def may_retain(self, message: Message) -> bool:
         """Return whether no held message supersedes `message`, which is not in the ring."""
@@ -238,8 +241,13 @@ class RecordStore:
         if len(ring) < RING_SIZE and added.number <= RING_SIZE:
             return []
         messages = sorted((ring | {added.link: added}).values(), key=lambda each: each.rank)
-        min_rank = _find_min_rank(messages)
-        return [each for each in messages if each.rank < min_rank or is_ring_ahead(added, each)]
+        excess_count, loss_stamp = len(messages) - RING_SIZE, self._get_loss_stamp(added.owner)
+        return [
+            each
+            for index, each in enumerate(messages)
+            if is_ring_ahead(added, each)
+            or (index < excess_count and _is_outranked(each, messages[index + 1 :], loss_stamp))
+        ]
 
     def evict_message(self, message: Message) -> None:
         del self.rings[message.owner][message.link]
@@ -274,6 +282,11 @@ class RecordStore:
         for each in list(self._retained.get(added.owner, {}).values()):
             if supersedes_message(added, each, fork_stamp):
                 self._release_message(each)
+
+    def _get_loss_stamp(self, sender: int) -> int:
+        """Without a loss cell, return one that covers only the converted messages."""
+        loss = self.cells[LOSS][sender]
+        return loss.stamp if loss else -1
 
     def _get_fork_stamp(self, sender: int) -> int:
         cells = (self.cells[kind][sender] for kind in (FORK, LOSS))
