@@ -132,3 +132,25 @@ def test_revoked_sender_that_has_kept_its_disk_gives_no_reset_notice(ana, ben, c
     messages += [ana.send_message(name, "later") for name in ("#all", "cho")]
     change_roster(ben, ana, revoked=(ana.address,))
     assert ben.deliver_records(messages[1], messages[0], messages[2]) == ["gap 0-2", "gap 0-1"]
+
+
+def test_late_message_of_a_later_disk_marks_the_next_of_the_lost_one(ana, cho, change_roster):
+    cho.timeline.advance(60)
+    lost = [ana.send_message("#all", text) for text in "ab"]
+    later = ana.wipe().send_message("#crew", "later")
+    assert cho.deliver_records(later, lost[0], age_s=30) == ["reset", "a"]
+    assert change_roster(cho, cho, channels=("#all", "#crew")) == ["later (late)"]
+    assert cho.deliver_records(lost[1], age_s=30) == ["b (order unknown)"]
+
+
+@pytest.mark.parametrize("has_first", [False, True])
+def test_gap_notice_spans_no_retained_message_that_a_joined_channel_has_brought(
+    ana, cho, change_roster, has_first
+):
+    names = ("#all", "cho", "#crew", "cho")
+    first, _, retained, _ = (ana.send_acknowledged_message(name, name) for name in names)
+    *fillers, last = fill_ring(ana, "ridge")
+    cho.deliver_records(*[first] * has_first, last, retained)
+    assert change_roster(cho, cho, channels=("#all", "#crew")) == ["#crew (late)"]
+    entries = cho.deliver_records(*fillers, ana.send_message("#all", "next"))
+    assert entries == ["gap 2-2" if has_first else "gap 0-2", "gap 4-4", "next"]

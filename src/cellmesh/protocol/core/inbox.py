@@ -284,9 +284,17 @@ class Inbox:
         assert gap.session_id is not None
         self._flush_resets(sender, cursor)
         name, first_number = self._directory.get_name(sender), (gap.after_number + 1) * gap.is_exact
-        self._context.emit_event(
-            GapNoticed(sender, name, gap.session_id, first_number, gap.last_number)
-        )
+        # A retained message of a channel that this reader has joined is delivered before it passes.
+        last_number, notices = gap.last_number, []
+        while last_number > gap.after_number:
+            key = (sender, gap.session_id, last_number + 1)
+            delivered_number = self._delivered_ids.find_previous_number(key)
+            if delivered_number < last_number:
+                number = max(first_number, delivered_number and delivered_number + 1)
+                notices.append(GapNoticed(sender, name, gap.session_id, number, last_number))
+            last_number = delivered_number - 1
+        for notice in reversed(notices):
+            self._context.emit_event(notice)
         _append_bounded(cursor.gaps, gap)
         self._store_cursor(sender)
 
@@ -479,6 +487,8 @@ class Inbox:
         ]
         for message in sorted(due_messages, key=_get_rank):
             if (text := self._open_text(message)) is not None:
+                if cursor.reset_sessions and cursor.tip and cursor.tip[0] != message.session_id:
+                    cursor.is_forked = True  # It may be later than those that have yet to pass.
                 self._deliver_message(cursor, message, text, True, False, now_us)
                 self._store_cursor(sender)
 
