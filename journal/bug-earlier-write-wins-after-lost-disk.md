@@ -36,6 +36,12 @@ The owner keeps its call if either kind proves that the clear's disk never knew 
 A model tester then raised an ended call with it: the clear's disk had not ended the backup's call, but a third one had, which only the call log says. So the rule now covers only a call that no node has acknowledged,
 on a disk that is not known to be restored. Tests: `test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock`, `test_call_of_a_backup_yields_to_the_clear_of_an_unrelated_disk`.
 
+## A reader went back to a leading clock's write
+
+In seeds 1002121 and 1001981 with `--fire-day --season`, a reader had shown a wiped radio's "need help", and then showed its lost disk's "all clear", whose mesh clock had been ahead. The reader withholds a version
+that was written before the owner last named the held one, but it took the stamp for the time of the write. It now also withholds a version with an earlier write time, until a later row names it.
+Test: `test_reader_shows_no_earlier_status_of_a_leading_mesh_clock_after_a_later_one`.
+
 ## Still open
 
 A call for help is [safe](calls.md) in all of these, and the owner says `last_known`.
@@ -48,7 +54,7 @@ A call for help is [safe](calls.md) in all of these, and the owner says `last_kn
 | A new reader withholds a restored place that is older than an adopted one | The code counts places oldest first | A range of places. Not built: with 16 places that is 1,096 codes instead of 136, so a wrong set of texts would pass once in 950 times instead of 7,700 | `test_wiped_reader_shows_a_restored_place_that_is_older_than_an_adopted_one` |
 | A clear takes the cell of a later call that is acknowledged, or was raised in contact while the clear's disk has ended calls of other boots | Only the last end receipts travel with it | All of them, or waiting for the call log | `test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock` |
 | A write without a wall clock, dated by a lagging mesh clock, yields after a restart (season seeds 3022 and 40059: telemetry that never left its owner) | A restored backup of an earlier write looks the same | A receipt for every write without a wall clock, also in contact | `test_later_status_is_kept_although_nothing_orders_it` |
-| Readers keep an earlier status with a higher stamp until its owner is heard again | Only the owner compares write times | | |
+| Readers store an earlier status with a higher stamp until its owner is heard again, and list it as `last_known` | Stores must agree, so only the owner chooses by the write times | | |
 
 Where the two disks' wall clocks were both set, and one was wrong, the later wall time wins even if the stamps were right.
 In 2,000 random histories with dense disk losses and steps of an hour, the earlier write won in 23 before the write times and in 20 after; 3 of those 20 are new.

@@ -60,6 +60,22 @@ def test_status_outranks_an_earlier_one_on_a_leading_mesh_clock_after_an_outage(
     assert exchange_statuses(ana, ben) == {"need help"}
 
 
+def test_reader_shows_no_earlier_status_of_a_leading_mesh_clock_after_a_later_one(ana, ben, cho):
+    cho.wall_clock_error_s = HOUR_S
+    ana.synchronize_clocks(cho.restart())
+    earlier = ana.write_status("all clear")
+    cho.receive_all(ana)
+    ana.timeline.advance(60)
+    ana.wipe().write_status("need help")
+    ben.receive_all(ana)
+    assert ben.shown_copies[-1].value == "need help"
+    ben.timeline.advance(60)
+    ben.merge_records(*cho.state.list_attachments(earlier), earlier)
+    assert ben.shown_copies[-1].value == "need help"
+    assert exchange_statuses(ana, ben) == {"need help"}
+    assert ben.view_owner(ana).cells[STATUS].copy.value == "need help"
+
+
 @pytest.mark.parametrize("later_error_s", [0, None])
 @pytest.mark.parametrize("is_wiped", [False, True])
 def test_restored_status_of_a_leading_wall_clock_yields_to_its_successor(

@@ -54,9 +54,9 @@ from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row, build_row
 from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.core.text_hashes import compute_row_hash
 from cellmesh.protocol.core.write_times import (
-    WRITE_TIME_TOLERANCE_MS,
     create_time_receipt,
     get_write_time_ms,
+    is_earlier_write,
 )
 from cellmesh.protocol.effects import CellAcknowledged, CellStored
 from cellmesh.protocol.places import DELETED_PLACE, have_same_id
@@ -396,10 +396,9 @@ class Owner:
                 return call != heard and is_ended_by(heard, call)
             if not is_urgent(cell) and self._has_uncleared_call(own):
                 return True
-        if own.write_time_ms and not own.is_adopted:
-            heard_ms = get_write_time_ms(self._store, cell)
-            if own.write_time_ms > heard_ms + WRITE_TIME_TOLERANCE_MS:
-                return True
+        is_dated = own.write_time_ms and not own.is_adopted
+        if is_dated and is_earlier_write(self._store, cell, own.write_time_ms):
+            return True
         return cell.kind in self._undated_kinds or cell.stamp < (own.max_stamp or own.stamp)
 
     def _has_uncleared_call(self, own: OwnCell) -> bool:

@@ -37,6 +37,7 @@ from cellmesh.protocol.core.text_hashes import (
     compute_named_mask,
     list_guessed_cells,
 )
+from cellmesh.protocol.core.write_times import get_write_time_ms, is_earlier_write
 from cellmesh.protocol.effects import GoneWithdrawn, OwnerGone
 from cellmesh.protocol.interface import CellView, OwnerState, OwnerView
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT, Member
@@ -346,7 +347,7 @@ class Presence:
             if (held := self._store.cells[kind][address]) is None:
                 self._revoke_absence_proof(cell)
             elif cell.value != held.value or abs(self._compute_lead_us(cell)) > STAMP_ERROR_US:
-                self._revoke_forked_proof(cell, written_us)  # Else it is the same write, raised.
+                self._revoke_forked_proof(held, cell, written_us)  # Else it is one write, raised.
                 self._revoke_unordered_proof(held, cell, written_us)
             self._received_us[kind][address] = now_us
         self._store.set_cell(cell, written_us)
@@ -376,7 +377,7 @@ class Presence:
         if stamp_us < 0:
             self._vouched_masks[address] &= ~(1 << kind)
 
-    def _revoke_forked_proof(self, cell: Cell, written_us: int) -> None:
+    def _revoke_forked_proof(self, held: Cell, cell: Cell, written_us: int) -> None:
         """Withhold `cell` if the held version may be a later write, on another disk.
 
         The owner then had that as its newest after the write of `cell`, and their stamps may be on
@@ -385,6 +386,10 @@ class Presence:
         address, kind, offset_us = cell.owner, cell.kind, self._clock.offset_us
         stamp_us = cell.stamp * MILLISECOND_US - offset_us
         time_us = (stamp_us if stamp_us > written_us else written_us) + WALL_MARGIN_US
+        if kind not in ROW_KINDS and is_earlier_write(
+            self._store, cell, get_write_time_ms(self._store, held)
+        ):
+            time_us = DISTANT_PAST_US  # Its stamp is of a clock that was ahead.
         if time_us >= self._received_us[kind][address]:
             return
         proof_us = self._proofs_us[kind][address]

@@ -33,6 +33,11 @@ def list_time_receipts(store: RecordStore, cell: Cell) -> tuple[Receipt, ...]:
     return tuple(each for each in receipts if each.key == key)
 
 
+def is_earlier_write(store: RecordStore, cell: Cell, write_time_ms: int) -> bool:
+    """Return whether `cell` cannot succeed a version with `write_time_ms`."""
+    return get_write_time_ms(store, cell) + WRITE_TIME_TOLERANCE_MS < write_time_ms
+
+
 def get_write_time_ms(store: RecordStore, cell: Cell) -> int:
     for receipt in list_time_receipts(store, cell):
         difference_s, is_earlier = divmod(receipt.last_number - receipt.number, 2)
