@@ -181,6 +181,26 @@ def test_held_message_is_due_once_its_reader_joins_the_channel(history, is_deliv
     assert history.list_broken_promises() == ({} if is_delivered else WITHHELD)
 
 
+@pytest.mark.parametrize(("left_s", "expected"), [(35, {}), (45, {"loss_without_gap_notice": 1})])
+def test_reader_may_skip_a_lost_disks_message_once_it_has_left_the_channel(
+    history, left_s, expected
+):
+    """A message of the next disk has overtaken it before, which no node could know."""
+    skipped, direct = history.send(0, 10), history.send(0, 11, "node-1")
+    history.deliver(2, 12, skipped)
+    history.restart(0, 15, "wipe")
+    history.deliver(1, 21, later := history.send(0, 20, "node-1"))
+    history.notice_reset(1, 30, later)
+    history.record(2, left_s, "roster_write", 1, False, [])
+    steps = {
+        left_s: lambda: history.record(1, left_s, "roster_change", 1, 1, []),
+        40: lambda: history.deliver(1, 40, direct, is_late=True),
+    }
+    for time_s in sorted(steps):
+        steps[time_s]()
+    assert history.count_violations() == expected
+
+
 @pytest.mark.parametrize(
     ("identified_node", "expected"),
     [(None, {}), (2, {"avoidable_gap_notice": 1}), (1, {"held_message_withheld": 1})],

@@ -116,6 +116,27 @@ def test_message_of_a_second_lost_disk_is_announced_if_it_follows_the_notice(
     assert history.count_violations() == expected
 
 
+@pytest.mark.parametrize("is_notice_first", [True, False])
+def test_inbox_order_decides_whether_a_notice_precedes_a_message_of_the_same_sync(
+    history, is_notice_first
+):
+    status = history.write(0, 2, "known")
+    first = send_acknowledged_message(history)
+    history.restart(0, 15, "wipe")
+    history.store_copy(17, status, status)
+    second = history.send(0, 18, "node-1")
+    history.restart(0, 20, "wipe")
+    history.deliver(1, 31, third := history.send(0, 30, "node-1"))
+    steps = [
+        lambda: history.notice_reset(1, 40, third),
+        lambda: history.deliver(1, 40, second, is_late=True),
+    ]
+    for step in steps if is_notice_first else reversed(steps):
+        step()
+    history.deliver(1, 60, first, is_late=True)
+    assert history.count_violations() == ({} if is_notice_first else {"message_reordered": 1})
+
+
 @pytest.mark.parametrize("has_reset", [True, False])
 @pytest.mark.parametrize(("snapshot_s", "expected"), [(5, {}), (15, {"message_reordered": 1})])
 def test_restore_within_a_known_session_excuses_only_the_lost_messages(
@@ -231,6 +252,18 @@ def test_messages_without_a_body_fill_the_ring_across_a_restart(
         history.send(0, 13, number=number)
     history.record(0, 14, "expiry", first)
     assert ("message_expired_early" in history.count_violations()) is is_early
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_expiry_proves_the_sync_of_a_last_message_without_a_body(history, is_interrupted):
+    first, *_ = (history.send(0, 10, number=number) for number in range(1, 51))
+    history.restart(0, 11)
+    for number in range(51, 130):
+        history.send(0, 13, is_synced=number < 129, number=number)
+    if is_interrupted:
+        history.restart(0, 13.005)
+    history.record(0, 15, "expiry", first)
+    assert ("message_expired_early" in history.count_violations()) is is_interrupted
 
 
 def test_jump_of_the_numbers_excuses_no_expiry(history):

@@ -212,9 +212,17 @@ class _InboxChecker:
     def _is_skipped(
         self, message: Message, later_messages: list[Message], reader: int, disk: Disk
     ) -> bool:
-        passed_us = min(map(disk.get_resolved_us, later_messages))
-        if self._run.ledger.was_off_channel(message, reader, passed_us):
+        later_messages = [
+            each
+            for each in later_messages
+            if not self._run.ledger.was_off_channel(message, reader, disk.get_resolved_us(each))
+        ]
+        if not later_messages:
             return False
+        if any(
+            each.session_id == message.session_id for each in later_messages if each in disk.inbox
+        ):
+            return True  # No lost disk separates the two.
         exemptions = self._exemptions
         overtaken_us = min(disk.inbox.get(each, NEVER_US) for each in later_messages)
         resets = [each for each in disk.resets if each.event.owner == message.sender]

@@ -192,7 +192,10 @@ class InboxExemptions:
             each
             for each in later_messages
             if each.order <= first.newest_order
-            and each.delivered_us.get(first.event.node, 0) <= first.event.time_us
+            and (
+                each in first.earlier_messages
+                or each.delivered_us.get(first.event.node, 0) < first.event.time_us
+            )
         ] or later_messages
 
     def _is_inherited(self, message: Message, time_us: int) -> bool:

@@ -4,7 +4,7 @@ import copy
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from dataclasses import dataclass, field, fields
-from itertools import groupby, zip_longest
+from itertools import groupby, pairwise, zip_longest
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -91,6 +91,7 @@ class Message:
 class ResetNotice(NamedTuple):
     event: Event
     newest_order: int  # Of that sender's messages in the inbox before the notice, or -1.
+    earlier_messages: frozenset[Message]  # Those messages.
 
 
 class LateDelivery(NamedTuple):
@@ -163,14 +164,16 @@ class MessageLedger:
         self._read_confirmations(history)
         for message in self.messages if roster.requests else ():
             self._cancel_deliveries(message)
+        synced_messages = self._list_sends_before_expiries(history)
         for sender, messages in self.by_sender.items():
             accepted = [message for message in messages if not message.is_refused]
             # A message that waits for its recipient's key has no body to store, but fills the ring.
-            # The next send proves that, if it continues the numbers.
+            # The next send proves that, if it continues the numbers, and so does an expiry.
             stored = [
                 message
                 for message, following in zip_longest(accepted, accepted[1:])
                 if sender in message.holdings
+                or message in synced_messages
                 or (following is not None and following.number == message.number + 1)
             ]
             for message, successor in zip(stored, stored[RING_SIZE:], strict=False):
@@ -249,6 +252,15 @@ class MessageLedger:
             if (last.knows_message(message) and first.number - 1 <= last_number)
             or (is_continued and message.number <= min(first.number - 1, last_number))
         ]
+
+    def _list_sends_before_expiries(self, history: History) -> set[Message | None]:
+        """A node reports an expiry only after it has synced the last send of that boot."""
+        types = (EventType.MESSAGE_SENT, EventType.MESSAGE_EXPIRED, EventType.BOOT)
+        return {
+            self.find_message(event)
+            for event, following in pairwise(history.iterate_events(*types))
+            if (event.type, following.type) == types[:2] and event.node == following.node
+        }
 
     def _read_known_predecessors(self, history: History) -> None:
         """The range of a gap notice depends on them, so this precedes the replay of any reader."""
@@ -353,7 +365,8 @@ class _DiskReplay:
                         missed.gap_noticed_us.setdefault(self._node, event.time_us)
                         self._disk.noticed_us.setdefault(missed, event.time_us)
             case EventType.HISTORY_RESET:
-                reset = ResetNotice(event, self._disk.newest_orders.get(event.owner, -1))
+                earlier = frozenset(each for each in self._disk.inbox if each.sender == event.owner)
+                reset = ResetNotice(event, self._disk.newest_orders.get(event.owner, -1), earlier)
                 self._disk.resets.append(reset)
             case EventType.SNAPSHOT:
                 self._snapshot = self._disk.copy()
