@@ -350,6 +350,15 @@ def test_fork_on_an_undated_clock_is_not_covered_by_an_earlier_notice(ana, ben):
     assert ben.deliver_records(ana.wipe().send_message("#all", "third"))[0] == "reset"
 
 
+def test_fork_on_an_undated_clock_is_not_covered_by_an_earlier_loss(ana, ben):
+    ben.merge_records(first := ana.send_message("#all", "first"))
+    ana.wipe().merge_records(first)
+    ben.merge_records(ana.get_cell(ana, LOSS))
+    assert ben.deliver_records(ana.send_message("#all", "second"))[1] == "reset"
+    ana.wall_clock_error_s = None
+    assert ben.deliver_records(ana.wipe().send_message("#all", "third"))[0] == "reset"
+
+
 def test_lost_message_after_a_gap_is_marked_if_a_later_one_has_passed(ana, ben, ridge):
     """The wiped sender continues the chain from a lower number, so only the stamps differ."""
     first = ana.send_message("#all", "first")

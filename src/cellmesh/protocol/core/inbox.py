@@ -94,6 +94,12 @@ class Hole(NamedTuple):
         return self.message.stamp - (self.message.stamp < 0 and self.link != self.message.link)
 
 
+def _is_covered(message: Message, notice: Cell) -> bool:
+    """Return whether `message` is stamped up to `notice`. An undated stamp has no such order."""
+    is_undated = 0 <= message.stamp < MAX_UNDATED_US // MILLISECOND_US <= notice.stamp
+    return message.stamp <= notice.stamp and not is_undated
+
+
 def _append_bounded(elements: list[Any], element: Any) -> None:
     elements.append(element)
     del elements[:-MAX_CURSOR_LIST_SIZE]
@@ -428,11 +434,7 @@ class Inbox:
             or self._precedes_noticed_loss(cursor, message)
             or (
                 fork is not None
-                and fork.stamp >= message.stamp
-                and not 0
-                <= message.stamp
-                < MAX_UNDATED_US // MILLISECOND_US
-                <= fork.stamp  # No order.
+                and _is_covered(message, fork)
                 and (cursor.is_forked or cursor.reset_sessions[-1:] == [fork.value])
             )
         )
@@ -445,7 +447,8 @@ class Inbox:
         loss = self._store.cells[LOSS][message.owner]
         return (
             loss is not None
-            and message.stamp <= loss.stamp < cursor.tip_stamp
+            and _is_covered(message, loss)
+            and loss.stamp < cursor.tip_stamp
             and cursor.tip is not None
             and cursor.tip[0] in cursor.reset_sessions
         )
