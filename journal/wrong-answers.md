@@ -203,3 +203,29 @@ Not traced, and not replayed on the old version: the gap notices of 81030 and 81
 Most of the traced ones follow a revocation, so [the time to agree on a key](key-announcements.md) is the place to start.
 
 One failure is a new rule's own: on ac4843f6, a wiped reader in 81172 withheld a restored place that the other readers showed, as for [a place that is older than an adopted one](bug-earlier-write-wins-after-lost-disk.md#still-open).
+
+## A search of 4,588 seeds
+
+We replayed each `tiny` and `small` seed outside duty limits that gave a wrong answer about messages, cells or places, and printed what its owner sent and what each node merged.
+F stands for `--fire-day`, R for `--roster` and S for `--season`.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 330183 F; 1001762, 1004904 FR; 1001827 FRS | The sender had learned of its lost disk after a send, and its next message did not say so | [Two equal links](bug-loss-learned-after-a-send.md) |
+| 1001532, 1004875 | A message on an undated clock seemed to precede an earlier loss, and got no reset notice. The same test of `FORK` already had that exception | One function has both tests: `test_fork_on_an_undated_clock_is_not_covered_by_an_earlier_loss` |
+| 9810041, 1002028 FR; 1000458 FRS | A revoked sender's gap notices moved the tip back | [No fork from those](bug-revoked-sender-gives-false-reset.md) |
+| 1003691, 1000241, 1003444 FRS | Late messages of a joined channel | [Split notices](bug-joined-channel-misleads-inbox.md) |
+| 1001392, 1002889, 1001753 FS; 1000867, 1004963 FRS | A backup's messages with new stamps counted as later ones | [Only proofs count](bug-recovered-message-evicts-ring.md#a-rank-is-no-proof) |
+| 1002121 FS, 1001981 FRS | A reader went back to a leading clock's write | [It compares write times](bug-earlier-write-wins-after-lost-disk.md#a-reader-went-back-to-a-leading-clocks-write) |
+| 81211 FRS | The gap timeout had run in the reader's isolation | [It restarts](bug-gap-notice-ends-isolation.md) |
+| 1003035, 1000581 FS; 1004101, 1004867, 1000708 FRS | The holder was 99 to 235 s behind its last answer, under a backlog | [A longer wait](bug-gap-notice-for-slow-holder.md) |
+
+**The checker blamed the product wrongly** in four seeds. Each correction has a test with both outcomes.
+
+| Seeds | Error | Correction |
+|---|---|---|
+| 1000656, 1004506 FRS | The reader had left the channel before it skipped the message. The checker asked that only of the first later message, which was of another disk | It asks it of each later message |
+| 1004871 FRS | A message that followed a reset notice in the same sync counted as before it | It takes the order of the inbox |
+| 1002803 FRS | The last send before a restore had no body, and no successor that proved its sync, so the ring seemed one short | An expiry in the same boot proves it too |
+
+The first test showed a hole as well: after a reset notice, the checker let a lost disk's message skip one of its own session in silence. That is now `loss_without_gap_notice`.

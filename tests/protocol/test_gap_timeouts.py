@@ -188,3 +188,26 @@ def test_reader_waits_again_after_its_own_isolation(ana, ben, cho, timeline):
     ben.merge_records(ana.get_cell(ana, LOSS))
     assert ben.wait_with_relay(ana, 120) == []
     assert ben.deliver_records(missing) == ["a", "b"]
+
+
+def test_wait_for_a_heard_sender_does_not_use_up_the_wait_behind_a_backlog(ana, ben, cho, ridge):
+    missing, blocked = send_two_messages(ana, ben)
+    backlog = [cho.send_message("ana", "backlog") for _ in range(5)]
+    ben.gap_timeout_us = 100 * SECOND_US
+    ben.restart().merge_records(blocked)
+    assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S, [ana, cho]) == []
+    ana.wipe().merge_records(blocked)
+    ben.merge_records(backlog[0], ana.get_cell(ana, LOSS))
+    for answer in backlog[1:]:
+        assert ben.wait_with_relay(ridge, 50, [ana, cho]) + ben.deliver_records(answer) == []
+    assert ben.deliver_records(missing) == ["a", "b"]
+
+
+def test_reader_waits_three_timeouts_once_a_holder_has_filled_another_hole(ana, ben, ridge):
+    first, _, answer, blocked = (ana.send_message("#all", text) for text in "abcd")
+    ben.gap_timeout_us = 100 * SECOND_US
+    ben.restart().wait_with_relay(ridge, GAP_TIMEOUT_S)
+    assert ben.deliver_records(first, blocked) == ["a"]
+    assert ben.wait_with_relay(ridge, 50) + ben.deliver_records(answer) == []
+    assert ben.wait_with_relay(ridge, 280) == []
+    assert ben.wait_with_relay(ridge, 50) == ["gap 2-2", "c", "d"]

@@ -84,6 +84,7 @@ class GapPolicy:
         # By sender: when a frame last had an old message of it, which is a sign of repair.
         self._repaired_us: dict[int, int] = {}
         self._filled_us: dict[int, int] = {}  # The same for a message that was new to this reader.
+        self._answered_us: dict[int, int] = {}  # The same for one that filled a hole in the wait.
         self._supplied_us: dict[int, int] = {}  # By sender: when it last held an awaited message.
         # By sender: when another node was last heard for the first time in the wait.
         self._first_evidence_us: dict[int, int] = {}
@@ -98,6 +99,8 @@ class GapPolicy:
             and sender in self._awaited_us
             and any(each.rank > message.rank for each in self._store.rings[sender].values())
         )
+        if fills_hole:
+            self._answered_us[sender] = now_us
         if fills_hole or sent_us < now_us - self.timeout_us:
             self._repaired_us[sender] = now_us
             if is_new:
@@ -265,9 +268,9 @@ class GapPolicy:
         delay_us = max(0, presence.catch_up_us - timeout_us)  # A node that returns has a backlog.
         returns = ((each, time_us + delay_us) for each, time_us in presence.returned_us.items())
         # A sender that is heard has reported the loss, and others' backlog may last for an hour.
-        limit_us = (
-            since_us + MAX_BACKLOG_TIMEOUT_COUNT * timeout_us if is_sender_heard else NEVER_US
-        )
+        extended_us = max(since_us, self._supplied_us.get(sender, 0))
+        backlog_us = MAX_BACKLOG_TIMEOUT_COUNT * timeout_us
+        limit_us = extended_us + backlog_us if is_sender_heard else NEVER_US
         repairs = ((each, min(time_us, limit_us)) for each, time_us in self._repaired_us.items())
         signs = chain(returns, repairs)
         prospect_us = max((time_us for address, time_us in signs if address != sender), default=0)
@@ -275,7 +278,9 @@ class GapPolicy:
         prospect_us = max(prospect_us, self._rejoined_us + delay_us)
         # Half a timeout, so that the usual intervals between evidence extend no wait.
         prospect_us = max(prospect_us, self._first_evidence_us.get(sender, 0) - timeout_us // 2)
-        extended_us = max(since_us, self._supplied_us.get(sender, 0))
+        # The holder of another of the sender's messages probably has this one, behind a backlog.
+        answered_us = self._answered_us.get(sender, DISTANT_PAST_US)
+        prospect_us = max(prospect_us, answered_us + backlog_us - timeout_us)
         prospect_us = min(prospect_us, extended_us + GONE_TIMEOUT_US)
         is_in_contact = now_us < heard_us + timeout_us  # Else that relay is this node.
         return now_us > max(since_us, prospect_us) + timeout_us and is_lacked and is_in_contact

@@ -1,0 +1,15 @@
+# A gap notice while a slow holder worked through a backlog
+
+- **Found by:** the fault search (8 of 1,847 `tiny` seeds with `--season` outside duty limits).
+- **Symptom:** A rolled-back sender had lost over 100 messages. A reader gave up on some of them although their holder was connected, and got them 7 to 60 s later, marked late.
+- **Cause:** In these meshes the gap timeout is about 100 s, and a holder's answers paused for 99 to 235 s while it sent other records. Other senders' repair extends the wait by three timeouts at most,
+  but that limit had run while the sender itself still held the message.
+- **Fix:** That limit counts from when the sender last held the message. A message that fills one of the sender's holes extends the wait by three timeouts, because its holder probably has the others.
+- **Cost:** where some missing messages arrive and one is lost for good, the later ones wait two timeouts longer.
+- **Tests:** `test_wait_for_a_heard_sender_does_not_use_up_the_wait_behind_a_backlog`, `test_reader_waits_three_timeouts_once_a_holder_has_filled_another_hole`.
+
+| Option | Why not |
+|---|---|
+| Always wait 15 minutes | Each message that no node holds would keep a later call for help back for so long |
+| A holder says that it has the message | It lacks a slot, not bits: a claim would wait in the same queue |
+| Give up only once every heard node has said that it lacks it | Radios say nothing about other readers' messages |
