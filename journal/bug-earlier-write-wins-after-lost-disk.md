@@ -42,6 +42,14 @@ In seeds 1002121 and 1001981 with `--fire-day --season`, a reader had shown a wi
 that was written before the owner last named the held one, but it took the stamp for the time of the write. It now also withholds a version with an earlier write time, until a later row names it.
 Test: `test_reader_shows_no_earlier_status_of_a_leading_mesh_clock_after_a_later_one`.
 
+## A position on a lagging mesh clock
+
+In seeds 1000900 and 1004101 with `--fire-day --season`, a wiped radio with a correct wall clock took the mesh clock of a repeater that had been off, wrote a position, and restarted. It then adopted its lost disk's earlier position.
+A row has no room for a write time, but the owner needs only its own: it stores the wall time of a row cell whose stamp lags that by over 45 s, and keeps the cell over a version that is stamped before it.
+On a wall clock that was ahead, that would revive a backup's position. So the rule applies only if the mesh clock now agrees with the wall clock, the write precedes this boot on both, and the disk is not known to be restored.
+An unnoticed rollback to a time at which the mesh clock lagged can still bring an earlier position back until the next fix.
+Tests: `test_position_on_a_paused_mesh_clock_outranks_an_earlier_one`, `test_restored_position_of_a_leading_wall_clock_yields_to_its_successor`.
+
 ## Still open
 
 A call for help is [safe](calls.md) in all of these, and the owner says `last_known`.

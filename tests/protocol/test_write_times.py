@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from cellmesh.protocol.core.outbox import RESTORED_KEY
-from cellmesh.protocol.core.records import EMERGENCY, STATUS
+from cellmesh.protocol.core.records import EMERGENCY, POSITION, STATUS
 
 HOUR_S = 3600
 
@@ -43,6 +43,41 @@ def test_status_on_a_paused_mesh_clock_outranks_an_earlier_one(ana, ben, ridge):
     assert ana.write_status("need help").stamp < ben.get_cell(ana, STATUS).stamp
     assert exchange_statuses(ana.restart(), ben) == {"need help"}
     assert STATUS in ana.view_owner(ana).cells
+
+
+def test_position_on_a_paused_mesh_clock_outranks_an_earlier_one(ana, ben, ridge):
+    paused_disk = ridge.take_snapshot()
+    ana.timeline.advance(600)
+    ana.write_position(45.1)
+    ben.receive_all(ana)
+    ana.timeline.advance(60)
+    ridge.wall_clock_error_s = None
+    ridge.boot(paused_disk)
+    ana.boot({}, is_clock_set=False)
+    ana.synchronize_clocks(ridge)
+    later = ana.write_position(45.2)
+    exchange_cells(ana.restart(), ben)
+    assert {x.view_owner(ana).cells[POSITION].copy.value for x in (ana, ben)} == {later.value}
+
+
+@pytest.mark.parametrize("is_clock_corrected", [False, True])
+def test_restored_position_of_a_leading_wall_clock_yields_to_its_successor(
+    ana, ben, is_clock_corrected
+):
+    """A corrected clock that has not yet reached the time of the write proves that it was ahead."""
+    ana.wall_clock_error_s = HOUR_S
+    ana.boot({}, is_clock_set=False)
+    ana.synchronize_clocks(ben)
+    ana.write_position(45.1)
+    snapshot = ana.take_snapshot()
+    ana.timeline.advance(60)
+    later = ana.write_position(45.2)
+    ben.receive_all(ana)
+    ana.wall_clock_error_s = 0 if is_clock_corrected else HOUR_S
+    ana.boot(snapshot, is_clock_set=False)
+    exchange_cells(ana, ben)
+    assert {x.get_cell(ana, POSITION) for x in (ana, ben)} == {ben.get_cell(ana, POSITION)}
+    assert ben.view_owner(ana).cells[POSITION].copy.value == later.value
 
 
 def test_status_outranks_an_earlier_one_on_a_leading_mesh_clock_after_an_outage(ana, ben):

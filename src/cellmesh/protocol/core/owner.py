@@ -54,6 +54,7 @@ from cellmesh.protocol.core.rows import TICK_MS, TICK_US, Form, Row, build_row
 from cellmesh.protocol.core.store import RecordStore
 from cellmesh.protocol.core.text_hashes import compute_row_hash
 from cellmesh.protocol.core.write_times import (
+    WRITE_TIME_TOLERANCE_MS,
     create_time_receipt,
     get_write_time_ms,
     is_earlier_write,
@@ -69,6 +70,7 @@ MAX_CLOCK_PAUSE_US = 120 * SECOND_US
 CLIENT_TEXT_KINDS = CLIENT_KINDS - set(ROW_KINDS)
 RECEIPT_TIMEOUT_US = 60 * SECOND_US  # Half of the time in which copies must converge.
 MAX_SENT_STAMP_COUNT = 32
+MAX_ROW_STAMP_LAG_MS = TICK_MS + WRITE_TIME_TOLERANCE_MS  # With correct clocks.
 # With older cells, a full row may not fit into a report.
 MAX_ROW_AGES_US = {POSITION: 3_600 * SECOND_US, TELEMETRY: 780 * SECOND_US}
 
@@ -83,7 +85,8 @@ class OwnCell(msgspec.Struct, array_like=True):
     uptime_us: int = 0  # At the write.
     provisional_write: ProvisionalWrite | None = None  # If its successor must publish a receipt.
     max_stamp: int = 0  # If a later boot has dated it: it may follow the versions below this stamp.
-    write_time_ms: int = 0  # Of a text cell, if a wall clock dates it or a predecessor.
+    # Of a text cell, if a wall clock dates it or a predecessor. Of a row cell, if its stamp lags.
+    write_time_ms: int = 0
     is_adopted: bool = False  # It is from another node, and no client has written it on this disk.
     is_contested: bool = False  # Nothing dates it, and it has displaced a version of another disk.
     # Of a place that this disk has put into its cell: it has seen no other place above this stamp.
@@ -137,12 +140,12 @@ class Owner:
         self.copied_cells: dict[int, Cell] = {}  # By kind: held elsewhere, and not yet reported so.
         self._has_contact = False
         self.is_ended = self.has_lost_disk = False
-        is_restored = context.load_record(RESTORED_KEY, False)
+        self._is_restored: bool = context.load_record(RESTORED_KEY, False)
         for kind, own in context.load_records(OWN_KEY_PREFIX, OwnCell):
             own.value = freeze_value(own.value)
             self._own[int(kind)] = own
             store.load_cell(Cell(self._address, int(kind), own.stamp, own.value))
-            if (int(kind) == EMERGENCY or int(kind) in PLACE_KINDS) and is_restored:
+            if (int(kind) == EMERGENCY or int(kind) in PLACE_KINDS) and self._is_restored:
                 # The lost disk has continued from this version, and may have replaced it.
                 own.is_restored, own.seen_stamp, own.sent_stamps = True, None, ()
                 context.store_record(f"{OWN_KEY_PREFIX}{kind}", own)
@@ -193,6 +196,8 @@ class Owner:
             inherited_ms = old.write_time_ms + 1 if old and old.write_time_ms else 0
             if wall_us != UNSET_WALL_US or inherited_ms > stamp:
                 own.write_time_ms = max(wall_us // MILLISECOND_US, inherited_ms)
+        elif kind in ROW_KINDS and wall_us // MILLISECOND_US > stamp + MAX_ROW_STAMP_LAG_MS:
+            own.write_time_ms = wall_us // MILLISECOND_US
         if kind in PLACE_KINDS:
             _inherit_place_stamps(own, old)
         own.disk_tag = old.disk_tag if old else None
@@ -397,9 +402,21 @@ class Owner:
             if not is_urgent(cell) and self._has_uncleared_call(own):
                 return True
         is_dated = own.write_time_ms and not own.is_adopted
+        if cell.kind in ROW_KINDS:
+            is_dated = is_dated and self._is_wall_time_confirmed(own)
         if is_dated and is_earlier_write(self._store, cell, own.write_time_ms):
             return True
         return cell.kind in self._undated_kinds or cell.stamp < (own.max_stamp or own.stamp)
+
+    def _is_wall_time_confirmed(self, own: OwnCell) -> bool:
+        """Return whether the mesh clock lagged at a write, and not the wall clock led.
+
+        A row has no write time, so a successor of `own` would seem earlier on a leading clock.
+        """
+        if (wall_us := self._clock.boot_wall_us) is None or self._is_restored:
+            return False
+        error_ms = abs(wall_us - self._clock.offset_us) // MILLISECOND_US
+        return error_ms <= WRITE_TIME_TOLERANCE_MS and own.write_time_ms * MILLISECOND_US < wall_us
 
     def _has_uncleared_call(self, own: OwnCell) -> bool:
         """Return whether `own` is a call that the disk of a heard clear has provably not ended.
@@ -465,7 +482,8 @@ class Owner:
 
     def _add_time_receipt(self, kind: int) -> None:
         own = self._own[kind]
-        if own.write_time_ms and self._clock.is_set:  # Until then the stamp is not sent.
+        # Until the clock is set, the stamp is not sent.
+        if own.write_time_ms and kind not in ROW_KINDS and self._clock.is_set:
             cell = Cell(self._address, kind, own.stamp, own.value)
             if receipt := create_time_receipt(cell, own.write_time_ms):
                 self._store.add_receipt(receipt)
