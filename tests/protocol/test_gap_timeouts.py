@@ -4,6 +4,7 @@ import pytest
 
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.core.records import LOSS
+from tests.support.open_bugs import check_limit, expect_miss
 
 HOUR_S = 3600
 GAP_TIMEOUT_S = 480
@@ -211,3 +212,26 @@ def test_reader_waits_three_timeouts_once_a_holder_has_filled_another_hole(ana, 
     assert ben.wait_with_relay(ridge, 50) + ben.deliver_records(answer) == []
     assert ben.wait_with_relay(ridge, 280) == []
     assert ben.wait_with_relay(ridge, 50) == ["gap 2-2", "c", "d"]
+
+
+def test_reader_waits_for_as_long_as_a_holder_fills_holes(ana, ben, ridge):
+    first, *missing, blocked = (ana.send_message("#all", str(index)) for index in range(12))
+    ben.deliver_records(first, blocked)
+    entries = []
+    for answer in missing:
+        entries += ben.wait_with_relay(ridge, 120) + ben.deliver_records(answer)
+    assert entries == [str(index) for index in range(1, 12)]
+
+
+@expect_miss("journal/bug-gap-notice-for-slow-holder.md")
+def test_reader_waits_for_a_holder_behind_the_backlog_of_another_sender(ana, ben, cho, ridge):
+    missing, blocked = send_two_messages(ana, ben)
+    backlog = [cho.send_message("ana", "backlog") for _ in range(12)]
+    ana.wipe().merge_records(blocked)
+    ben.gap_timeout_us = 100 * SECOND_US
+    ben.restart().merge_records(blocked, ana.get_cell(ana, LOSS))
+    entries = []
+    for answer in (*backlog, missing):
+        entries += ben.wait_with_relay(ridge, 50, [ana, cho]) + ben.deliver_records(answer)
+    assert entries in (["a", "b"], [*EXPECTED_GAP, "a (late)"])
+    check_limit([len(entries)], 2, 3)

@@ -278,9 +278,10 @@ class GapPolicy:
         prospect_us = max(prospect_us, self._rejoined_us + delay_us)
         # Half a timeout, so that the usual intervals between evidence extend no wait.
         prospect_us = max(prospect_us, self._first_evidence_us.get(sender, 0) - timeout_us // 2)
+        prospect_us = min(prospect_us, extended_us + GONE_TIMEOUT_US)
         # The holder of another of the sender's messages probably has this one, behind a backlog.
+        # That needs no limit, since each hole is filled once.
         answered_us = self._answered_us.get(sender, DISTANT_PAST_US)
         prospect_us = max(prospect_us, answered_us + backlog_us - timeout_us)
-        prospect_us = min(prospect_us, extended_us + GONE_TIMEOUT_US)
         is_in_contact = now_us < heard_us + timeout_us  # Else that relay is this node.
         return now_us > max(since_us, prospect_us) + timeout_us and is_lacked and is_in_contact
