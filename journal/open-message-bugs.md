@@ -6,9 +6,6 @@ Each has an expected failure.
 sends two rings, and then hears the newest message first. It cannot tell that from a plain restart. Offering each message once before it is dropped would cost every reader that returns from a long absence.
 Test: `test_message_of_an_absent_holder_outlasts_two_rings_of_an_unnoticed_restore`.
 
-**A message overtakes one that its sender has recovered** (the fault search, seed 63044 with `--fire-day`). After two lost disks, the next message links only to the highest recovered one, so readers do not wait for the other disk's.
-They get those after a reset notice, marked. No fix was tried; a link to each recovered branch would need a list in `Chain`. Test: `test_message_waits_for_what_its_sender_has_recovered_of_two_lost_disks`.
-
 ## Stalls
 
 The fault search found the seeds, with `--fire-day --roster`. We traced each in its history, and each is the product's fault, not the checker's. Our guess that all were one

@@ -94,7 +94,6 @@ def test_restart_without_a_lost_disk_retains_one_message_for_each_recipient(ana,
     assert ridge.state.store.get_record(first.key) is None
 
 
-@EXPECT_MISS
 def test_message_waits_for_what_its_sender_has_recovered_of_two_lost_disks(ana, ben):
     first = [ana.send_message("ben", text) for text in ("missing", "held")]
     second = ana.wipe().send_message("ben", "second")
@@ -104,4 +103,4 @@ def test_message_waits_for_what_its_sender_has_recovered_of_two_lost_disks(ana, 
     kinds = [each.split()[0] for each in entries]
     assert sorted(set(kinds) - {"reset"}) == ["held", "missing", "second", "third"]
     assert "reset" in kinds[: kinds.index("third")]
-    check_limit([kinds.index("third") < kinds.index("held")], 0, 1)
+    assert kinds[-1] == "third"

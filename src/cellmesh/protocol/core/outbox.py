@@ -318,6 +318,7 @@ class Outbox:
             # A second link tells readers of the lost disk, so it may repeat the first.
             first = chain.last_sent or chain.last_recovered
             links = tuple(filter(None, (first, chain.last_recovered)))
+            links += self._list_other_recovered_links()[: MAX_LINK_COUNT - len(links)]
             assert len(links) <= MAX_LINK_COUNT
             self._run_start, self._last_numbers = (number, links), {}
         first_number, links = self._run_start
@@ -379,16 +380,27 @@ class Outbox:
         """Let the next send follow `recovered`, unless it is known to follow a later one."""
         chain = self._chain
         last = self._ring.get(chain.last_recovered) if chain.last_recovered else None
-        is_followed = any(
-            (each.session_id == recovered.session_id and each.number > recovered.number)
-            or recovered.link in each.links
-            for each in self._ring.values()
-        )
-        if not is_followed and (last is None or recovered.rank > last.rank):
+        if not self._is_followed(recovered) and (last is None or recovered.rank > last.rank):
             chain.last_recovered = recovered.link
             if chain.last_sent is None:
                 chain.chain_id, chain.number = recovered.chain_id, recovered.number
         self._context.store_record(CHAIN_KEY, chain)
+
+    def _is_followed(self, message: Message) -> bool:
+        return any(
+            (each.session_id == message.session_id and each.number > message.number)
+            or message.link in each.links
+            for each in self._ring.values()
+        )
+
+    def _list_other_recovered_links(self) -> tuple[Link, ...]:
+        """Return the last messages of the lost disks below `last_recovered`, highest first."""
+        if self._chain.last_recovered is None:
+            return ()
+        known_links = {*self._sent, self._chain.last_recovered}
+        recovered = (x for x in self._ring.values() if x.link not in known_links and x.stamp >= 0)
+        messages = sorted(recovered, key=lambda each: each.rank, reverse=True)
+        return tuple(each.link for each in messages if not self._is_followed(each))
 
     def trim_ring(self, added: Message) -> None:
         for oldest in self._store.list_excess_messages(added):
