@@ -15,6 +15,7 @@ its pending messages again, they counted as later, and as many acknowledged ones
 
 - **Fix:** Only messages that were provably sent later count. In the same chain, that takes a number that is not lower. Across chains, the sender's `LOSS` must cover the message, and 128 of one chain must be above it.
   A node evicts when `LOSS` arrives too, so the result is still independent of the order.
+- **A mistake on the way:** a later `LOSS` withdraws a proof, so one node retains what another has in its ring. They then judged older messages differently, and never agreed in 4 of 600 random histories. Retained messages now count too (`test_stores_agree_after_a_second_loss_cell`).
 - **Rejected:** `FORK` in place of `LOSS`, because any reader writes it, also at a message of the lagging disk; and equal numbers in a session as the only new proof, which misses a pending message of an earlier boot.
 - **Cost:** a lost disk's ring stays until 128 messages follow its `LOSS`. If the sender never learns of the loss, it stays like a dead sender's.
 - **Limit:** the lost disk may have had a `LOSS` of its own that is above the new disk's lagging stamps. That takes two lost disks and a clock that lags by more than a ring's time.

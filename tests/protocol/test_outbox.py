@@ -220,3 +220,16 @@ def test_pending_message_of_a_backup_evicts_none_of_the_later_ring(ana):
     ana.restart(snapshot).merge_records(*reversed(later))
     assert set(ana.state.store.rings[ana.address].values()) == set(later)
     assert ana.take_events(MessageExpired) == [MessageExpired(first.id)]
+
+
+def test_stores_agree_after_a_second_loss_cell(ana, ben, ridge):
+    """The first one has evicted the first disk's messages at one holder, unlike the second."""
+    first = [ana.send_acknowledged_message("#all", "first") for _ in range(RING_SIZE + 1)]
+    ana.wipe()
+    second = [ana.send_acknowledged_message("#all", "second") for _ in range(RING_SIZE)]
+    ana.merge_records(first[-1])
+    ridge.merge_records(*first, *second, ana.get_cell(ana, LOSS))
+    ana.wipe().merge_records(second[-1])
+    for node in (ben, ridge):
+        node.merge_records(ana.get_cell(ana, LOSS), *second, *first[::-1])
+        assert set(node.state.store.list_messages(ana.address)) == {*first[1:], *second}

@@ -213,18 +213,22 @@ class RecordStore:
         return message
 
     def is_below_ring(self, record: Message | Receipt) -> bool:
-        """Return whether `record` is not in its ring, and a whole ring of later ones is known."""
+        """Return whether `record` is not in its ring, and a whole ring of later ones is known.
+
+        Retained messages count, since a later loss cell keeps them in the rings of other nodes.
+        """
         if isinstance(record, Receipt):
             receipts = self._receipts.get(record.key[::3], {})
             is_full = len(receipts) >= _get_ring_size(record) and record[1:3] not in receipts
             return is_full and all(each.rank > record.rank for each in receipts.values())
-        if record.link in (ring := self.rings.get(record.owner, {})):
+        if record.link in self.rings.get(record.owner, {}):
             return False
-        if len(ring) >= RING_SIZE:
-            higher = [each for each in ring.values() if each.rank > record.rank]
+        held = self.list_messages(record.owner)
+        if len(held) >= RING_SIZE:
+            higher = [each for each in held if each.rank > record.rank]
             if _is_outranked(record, higher, self._get_loss_stamp(record.owner)):
                 return True
-        return any(is_ring_ahead(each, record) for each in ring.values())
+        return any(is_ring_ahead(each, record) for each in held)
 
     def may_retain(self, message: Message) -> bool:
         """Return whether no held message supersedes `message`, which is not in the ring."""
@@ -237,16 +241,20 @@ class RecordStore:
 
     def list_excess_messages(self, added: Message) -> list[Message]:
         """Return what leaves the ring once it has `added`, lowest first."""
-        ring = self.rings[added.owner]
-        if len(ring) < RING_SIZE and added.number <= RING_SIZE:
+        ring, retained = self.rings[added.owner], self._retained.get(added.owner, {})
+        if len(ring) + len(retained) < RING_SIZE and added.number <= RING_SIZE:
             return []
-        messages = sorted((ring | {added.link: added}).values(), key=lambda each: each.rank)
+        ring = ring | {added.link: added}
+        messages = sorted((retained | ring).values(), key=lambda each: each.rank)
         excess_count, loss_stamp = len(messages) - RING_SIZE, self._get_loss_stamp(added.owner)
         return [
             each
             for index, each in enumerate(messages)
-            if is_ring_ahead(added, each)
-            or (index < excess_count and _is_outranked(each, messages[index + 1 :], loss_stamp))
+            if each.link in ring
+            and (
+                is_ring_ahead(added, each)
+                or (index < excess_count and _is_outranked(each, messages[index + 1 :], loss_stamp))
+            )
         ]
 
     def evict_message(self, message: Message) -> None:
