@@ -16,6 +16,8 @@
 | Use the list as links, and skip the headers | Across a restart, a reader would take the skipped tip for a fork |
 | List numbers without their sessions | After a rollback that the sender cannot notice, the reader may have passed the same numbers of the lost disk |
 
+**A mistake on the way,** which random histories with a ring of 4 found: a message that also links to a lost disk's had a list, and its readers passed that disk's missing messages in silence (`test_missing_message_of_a_lost_disk_gives_a_gap_notice`).
+
 **Still open.** A header has a bounded size, so the list is omitted if it has over 16 entries (`test_evicted_messages_to_many_other_readers_give_no_gap_notice`).
 So it is where the sender cannot know them all: before its first message to that recipient after a lost disk, or after 128 direct messages have expired without a receipt.
 A reader on a channel that it was not provisioned with ignores the list, as it does a skip.

@@ -343,6 +343,8 @@ def run_histories(provisionings, monkeypatch, has_lost_disks, ring_size, seeds):
     for name, module in list(sys.modules.items()):
         if name.startswith("cellmesh.protocol.core.") and hasattr(module, "RING_SIZE"):
             monkeypatch.setattr(module, "RING_SIZE", ring_size)
+        if name.startswith("cellmesh.protocol.core.") and hasattr(module, "MIN_LISTED_DISTANCE"):
+            monkeypatch.setattr(module, "MIN_LISTED_DISTANCE", ring_size // 2)
     for seed in seeds:
         history = History(provisionings, seed, has_lost_disks)
         try:

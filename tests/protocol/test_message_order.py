@@ -6,6 +6,7 @@ import random
 import pytest
 
 from cellmesh.protocol.context import SECOND_US
+from cellmesh.protocol.core.records import LOSS
 from cellmesh.protocol.effects import GapNoticed, MessageDelivered
 from cellmesh.protocol.text import compress_text
 from cellmesh.protocol.values import RING_SIZE
@@ -186,6 +187,18 @@ def test_walk_in_gets_a_gap_notice_for_a_message_that_expired_without_its_key(an
     assert ana.send_message("dee", "unsealed").body is None
     messages = send_messages(ana, ["cho"] * RING_SIZE + ["#all"])
     assert dee.deliver_records(*messages) == ["gap 0-2", "#all"]
+
+
+@pytest.mark.parametrize("later_count", [0, 1])
+def test_missing_message_of_a_lost_disk_gives_a_gap_notice(ana, ben, ridge, later_count):
+    _, recovered = send_messages(ana, ["ben", "cho"])
+    messages = send_messages(ana.wipe(), ["#all"] + ["cho"] * (RING_SIZE // 2 + 2))
+    ana.merge_records(recovered)
+    messages += send_messages(ana, ["cho"] * later_count + ["#all"])
+    raised = [ana.state.store.get_record(each.key) for each in messages]
+    ben.merge_records(ana.get_cell(ana, LOSS), *raised)
+    entries = ben.wait_with_relay(ridge, GAP_TIMEOUT_S)
+    assert [each for each in entries if each != "reset"] == ["#all", "gap 0-2", "#all"]
 
 
 @pytest.mark.parametrize(

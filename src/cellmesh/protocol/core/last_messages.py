@@ -27,11 +27,12 @@ def list_last_messages(
     """
     max_number = message.number - MIN_LISTED_DISTANCE
     has_exact_link = is_direct(message.recipient) and message.session_id in dict(message.links)
-    if max_number < 1 or has_exact_link or not message.links:
+    if max_number < 1 or has_exact_link or len(message.links) != 1:
         return None
     last: dict[int, Message] = {}
     for each in sorted(earlier, key=lambda each: each.rank, reverse=True):
-        if each.stamp < known_stamp or each.chain_id != message.chain_id:
+        # A second link leads to a lost disk's messages, of which the sender may know only some.
+        if each.stamp < known_stamp or each.chain_id != message.chain_id or each.links[1:]:
             return None
         last.setdefault(each.recipient, each)
         if each.recipient == message.recipient:
