@@ -58,7 +58,7 @@ class Backbone:
         self._advertised_us = DISTANT_PAST_US
         self._recruiting_us = DISTANT_PAST_US  # The last advertisement outside a turn.
         self._offer_addresses: set[int] = set()  # Neighbours to which this node can offer a route.
-        self._interference_db = 0.0  # Estimated, at the relays, above their sensitivity.
+        self.interference_db = 0.0  # Estimated, at the relays, above their sensitivity.
         self._is_unheard = False  # Two reports or more have had no echo.
         # Under a limit, a repeater that boots with this node has to accrue airtime for its turns.
         lap_count = BOOT_LAPS * (grid.are_turns_limited and bool(grid.repeaters))
@@ -85,7 +85,7 @@ class Backbone:
     def compute_backoff_db(self, now_us: int) -> int:
         """Return by how much to lower a report's power, for the weak radios in the same slot."""
         margins_db = self.list_repeater_margins(now_us)
-        if len(margins_db) <= MAX_SPARSE_COUNT or self.is_relay or self._interference_db > 1:
+        if len(margins_db) <= MAX_SPARSE_COUNT or self.is_relay or self.interference_db > 1:
             return 0
         backoff_db = min((max(margins_db) - FULL_POWER_MARGIN_DB) / 2, MAX_BACKOFF_DB)
         return max(0, min(round(backoff_db), self._context.provisioning.max_tx_power_dbm))
@@ -115,7 +115,7 @@ class Backbone:
         The estimate outlasts the next echo, or the radio would return to the relays that missed it.
         """
         sample_db = min(INTERFERENCE_DB_PER_CYCLE * (unheard_cycle_count - 1), MAX_INTERFERENCE_DB)
-        self._interference_db = max(sample_db, INTERFERENCE_DECAY * self._interference_db)
+        self.interference_db = max(sample_db, INTERFERENCE_DECAY * self.interference_db)
         self._is_unheard = sample_db >= INTERFERENCE_DB_PER_CYCLE
 
     def list_peers(self, now_us: int) -> set[int]:
@@ -311,11 +311,11 @@ class Backbone:
 
     def _compute_link_cost(self, neighbour: Neighbour) -> int:
         margin_db = self._compute_margin_db(neighbour)
-        shortfall_db = max(0, GOOD_MARGIN_DB + self._interference_db - margin_db)
+        shortfall_db = max(0, GOOD_MARGIN_DB + self.interference_db - margin_db)
         shortfall_db += neighbour.failure_count
         cost = min(shortfall_db, GOOD_MARGIN_DB) ** 3 / 4 + shortfall_db
         # The estimate takes all weak links to the cap, but one below 0 dB fails in idle slots too.
-        cost += ONE_WAY_COST * max(0, -margin_db) * self._interference_db / MAX_INTERFERENCE_DB
+        cost += ONE_WAY_COST * max(0, -margin_db) * self.interference_db / MAX_INTERFERENCE_DB
         return HOP_COST + round(cost)
 
     def _find_best_route(

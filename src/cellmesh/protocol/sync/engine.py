@@ -9,6 +9,7 @@ from cellmesh.protocol.access.duty import AirtimeBudget
 from cellmesh.protocol.access.neighbours import Neighbours
 from cellmesh.protocol.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT, TurnScheduler
+from cellmesh.protocol.access.weak_windows import WeakWindows
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import SITE
@@ -86,6 +87,7 @@ class Gossip:
         self._peers = PeerRepair(context, grid, state, self._repair, evidence)
         self._bulletins = BulletinUplink(context, grid, state)
         self._borrower = TurnBorrower(context, grid)
+        self._weak_windows = WeakWindows(grid)
         self._window = self.window_type(context, grid, state, self._fragmenter, self._offers)
         self.uplink = Uplink(
             context, grid, state, self._framer, self._backbone, self._repair, self._window
@@ -301,6 +303,9 @@ class Gossip:
         is_quiet = not is_dense and backbone.is_leaf(now_us)
         repair.set_role(backbone.is_relay and not (is_leaf or is_quiet), now_us)
         self._peers.is_enabled = repair.absences.is_dense and not repair.is_relay
+        margin_db = max(margins_db, default=0) - backbone.interference_db
+        self._weak_windows.update_class(None if backbone.is_relay else margin_db)
+        self.uplink.reporter.is_weak = self._weak_windows.is_weak
         if not self._backbone.is_relay:
             self.relay, self._window.are_turns_lost = None, False
         elif self.relay is None:
@@ -549,6 +554,10 @@ class Gossip:
         uplink, window, relay = self.uplink, self._window, self.relay
         if (
             uplink.find_window(slot, now_us)
+            and (
+                self._weak_windows.allows_control_frame(slot)
+                or window.has_due_records(relay is not None, now_us)
+            )
             and window.draw_access(slot, relay is not None, now_us)
             and (frame := uplink.build_window(slot, now_us))
         ):

@@ -39,6 +39,7 @@ class Reporter:
         self._echoed_tick = -1
         self._sent_ticks: deque[int] = deque(maxlen=GONE_TIMEOUT_US // TICK_US)
         self.best_margin_db = 0.0  # Of the repeaters.
+        self.is_weak = False  # Its reports are lost in a cold start too. See `WeakWindows`.
         self._omitted_tick = -1  # Up to this, liveness sets show that frames were lost.
         self.has_many_repeaters = False  # Their turns may have no room for echoes.
         self._propagated_tick = -1  # The same, without the echoes that may not have left this area.
@@ -113,7 +114,7 @@ class Reporter:
         """
         limit_us = GONE_TIMEOUT_US // 2 - SPREAD_US * self.has_many_repeaters
         is_overdue = limit_us < self.get_unheard_us(now_us) < GONE_TIMEOUT_US
-        return is_overdue and now_us > FIRST_SET_US
+        return is_overdue and (now_us > FIRST_SET_US or self.is_weak)
 
     def needs_retry(self) -> bool:
         """Return whether the last report seems lost. Lost telemetry first waits for a cycle."""
