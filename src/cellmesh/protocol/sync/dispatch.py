@@ -205,7 +205,7 @@ class FrameDispatcher:
         self._liveness.merge_set(item, now_us)
         if frame.origin.is_turn:
             if not (is_local := self._is_local_turn(frame.origin.sender)):
-                uplink.voucher.note_set(item)
+                uplink.voucher.note_set(item, now_us)
             margin_db = self._neighbours[frame.origin.sender].margin_db
             uplink.reporter.note_set(item, is_local, margin_db, frame.origin.time_us)
 

@@ -10,6 +10,7 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 
 STALE_AGE_US = 7 * LIVENESS_STEP_US  # A liveness set has shown newer evidence by then.
+OMITTED_AGE_US = 5 * LIVENESS_STEP_US  # Suffices once a set has omitted the neighbour.
 MIN_GAIN_US = 2 * LIVENESS_STEP_US  # Rounding to a step takes up to half of it.
 MAX_SET_COUNT = 3  # A third of a window. A report has room for one.
 
@@ -21,10 +22,11 @@ class Voucher:
         self._heard_us = presence.heard_us
         # The newest evidence in any turn, of the neighbours that this node has heard since.
         self._relayed_us: dict[int, int] = {}
+        self._omitted_addresses: set[int] = set()  # Those of which a relay has missed a frame.
 
     def note_neighbour(self, address: int) -> None:
         """Take a frame outside the turns, before its evidence is merged."""
-        self._relayed_us.setdefault(address, max(0, self._heard_us[address]))
+        self._relayed_us.setdefault(address, self._heard_us[address])
 
     def receive_vouched_set(self, item: LivenessSet) -> list[Row]:
         """Take a set outside the turns, before it is merged; return the heartbeats to pass on.
@@ -47,15 +49,26 @@ class Voucher:
             if row.address in self._relayed_us:
                 self.note_relayed_evidence(row.address, row.tick * TICK_US)
 
-    def note_set(self, item: LivenessSet) -> None:
-        for address in [each for each in self._relayed_us if item.mask >> each & 1]:
-            self.note_relayed_evidence(address, item.step * LIVENESS_STEP_US)
+    def note_set(self, item: LivenessSet, now_us: int) -> None:
+        step_us = item.step * LIVENESS_STEP_US - self._clock.offset_us
+        for address, relayed_us in list(self._relayed_us.items()):
+            if item.mask >> address & 1:
+                self.note_relayed_evidence(address, item.step * LIVENESS_STEP_US)
+            elif (
+                address in item.span
+                and relayed_us < step_us <= self._heard_us[address] < now_us - LIVENESS_STEP_US
+            ):
+                self._omitted_addresses.add(address)
 
     def note_relayed_evidence(self, address: int, mesh_us: int) -> None:
         if (relayed_us := self._relayed_us.pop(address, None)) is not None:
-            relayed_us = max(relayed_us, mesh_us - self._clock.offset_us)
+            if mesh_us - self._clock.offset_us > relayed_us:
+                relayed_us = mesh_us - self._clock.offset_us
+                self._omitted_addresses.discard(address)
             if relayed_us + LIVENESS_STEP_US < self._heard_us[address]:
                 self._relayed_us[address] = relayed_us
+            else:
+                self._omitted_addresses.discard(address)
 
     def add_sets(
         self,
@@ -68,14 +81,21 @@ class Voucher:
         addresses = [
             address
             for address, relayed_us in self._relayed_us.items()
-            if relayed_us < now_us - STALE_AGE_US
+            if self._is_stale(address, now_us)
             and self._heard_us[address] > max(relayed_us, now_us - GONE_TIMEOUT_US) + MIN_GAIN_US
         ]
         # The jitter keeps the neighbours of several such owners from all choosing the same one.
         rng = self._context.rng
-        gains_us = {each: self._heard_us[each] - self._relayed_us[each] for each in addresses}
+        gains_us = {x: self._heard_us[x] - max(0, self._relayed_us[x]) for x in addresses}
         addresses.sort(key=lambda each: rng.random() * MIN_GAIN_US - gains_us[each])
         for address in addresses[:max_count]:
             step = (self._heard_us[address] + self._clock.offset_us) // LIVENESS_STEP_US
             if (item := LivenessSet(step, range(address, address + 1), ())) not in body.items:
                 body.add_item(item, None, reserved_bits)
+
+    def _is_stale(self, address: int, now_us: int) -> bool:
+        """Without an omission, the evidence may be on its way, also for some time after a boot."""
+        relayed_us = self._relayed_us[address]
+        if address in self._omitted_addresses and relayed_us < now_us - OMITTED_AGE_US:
+            return True
+        return max(0, relayed_us) < now_us - STALE_AGE_US
