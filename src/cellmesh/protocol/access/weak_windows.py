@@ -24,6 +24,8 @@ class WeakWindows:
             self.is_weak = margin_db < WEAK_MARGIN_DB
             self._is_yielding = not self.is_weak
 
+    def is_kept(self, slot: int) -> bool:
+        return self._grid.count_slots(SlotKind.WINDOW, slot) % WEAK_WINDOW_ROUNDS == 0
+
     def allows_control_frame(self, slot: int) -> bool:
-        is_kept = self._grid.count_slots(SlotKind.WINDOW, slot) % WEAK_WINDOW_ROUNDS == 0
-        return not (self._is_yielding if is_kept else self.is_weak)
+        return not (self._is_yielding if self.is_kept(slot) else self.is_weak)

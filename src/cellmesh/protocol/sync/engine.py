@@ -17,6 +17,7 @@ from cellmesh.protocol.core.rows import Row
 from cellmesh.protocol.sync.announcements import KeyAnnouncer
 from cellmesh.protocol.sync.bulletins import BulletinUplink
 from cellmesh.protocol.sync.dispatch import ABSENCE_LAPS, FrameDispatcher
+from cellmesh.protocol.sync.evidence_requests import EvidenceRequests
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame, Framer, OutgoingFrame
 from cellmesh.protocol.sync.liveness import Liveness
@@ -88,6 +89,9 @@ class Gossip:
         self._bulletins = BulletinUplink(context, grid, state)
         self._borrower = TurnBorrower(context, grid)
         self._weak_windows = WeakWindows(grid)
+        self._evidence_requests = EvidenceRequests(
+            context, grid, state.presence, self._liveness, self._weak_windows
+        )
         self._window = self.window_type(context, grid, state, self._fragmenter, self._offers)
         self.uplink = Uplink(
             context, grid, state, self._framer, self._backbone, self._repair, self._window
@@ -217,6 +221,7 @@ class Gossip:
             self._records.spread_changes(now_us)
         elif frame.items or not origin.is_turn or sender in self.grid.initial_colours:
             self._peers.note_sender(sender, margin_db, now_us)
+            self._evidence_requests.note_frame(frame, now_us)
             if (
                 origin.is_turn
                 and not self._context.is_repeater
@@ -233,7 +238,9 @@ class Gossip:
         self._dispatcher.receive_items(frame, margin_db, now_us)
 
     def _find_window(self, first_slot: int, now_us: int) -> int | None:
-        return self.uplink.find_window(first_slot, now_us)
+        return self.uplink.find_window(first_slot, now_us) or self._evidence_requests.find_window(
+            first_slot, now_us
+        )
 
     def _find_turn(self, first_slot: int, now_us: int) -> int:
         return self._turns.find_turn(first_slot, now_us)
@@ -305,6 +312,7 @@ class Gossip:
         self._peers.is_enabled = repair.absences.is_dense and not repair.is_relay
         margin_db = max(margins_db, default=0) - backbone.interference_db
         self._weak_windows.update_class(None if backbone.is_relay else margin_db)
+        self._evidence_requests.review_evidence(repair.absences.is_dense, now_us)
         self.uplink.reporter.is_weak = self._weak_windows.is_weak
         if not self._backbone.is_relay:
             self.relay, self._window.are_turns_lost = None, False
@@ -552,12 +560,14 @@ class Gossip:
 
     def _build_window(self, slot: int, now_us: int) -> OutgoingFrame | None:
         uplink, window, relay = self.uplink, self._window, self.relay
+        has_due_records = window.has_due_records(relay is not None, now_us)
+        if not has_due_records and self._evidence_requests.draw_access(slot, now_us):
+            request = self._framer.create_frame(slot)
+            self._evidence_requests.fill_window(request.body, now_us)
+            return request if request.body.items else None
         if (
             uplink.find_window(slot, now_us)
-            and (
-                self._weak_windows.allows_control_frame(slot)
-                or window.has_due_records(relay is not None, now_us)
-            )
+            and (has_due_records or self._weak_windows.allows_control_frame(slot))
             and window.draw_access(slot, relay is not None, now_us)
             and (frame := uplink.build_window(slot, now_us))
         ):

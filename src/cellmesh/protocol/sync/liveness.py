@@ -73,6 +73,12 @@ def build_set(steps: NDArray[np.int64], step: int, span: range) -> LivenessSet:
     return LivenessSet(step, span, exceptions)
 
 
+def build_own_set(body: FrameBody) -> LivenessSet:
+    """Return the set of only the sender of `body`, which requests the evidence of all owners."""
+    sender, step = body.origin.sender, body.origin.time_us // LIVENESS_STEP_US
+    return LivenessSet(step, range(sender, sender + 1), ())
+
+
 class Liveness:
     def __init__(self, context: NodeContext, state: NodeState) -> None:
         self._context = context

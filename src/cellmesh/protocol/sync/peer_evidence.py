@@ -8,10 +8,10 @@ See journal/bug-returned-reader-reports-gone.md.
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.core.presence import Presence
-from cellmesh.protocol.sync.liveness import Liveness
+from cellmesh.protocol.sync.liveness import Liveness, build_own_set
 from cellmesh.protocol.sync.vouching import STALE_AGE_US
 from cellmesh.protocol.wire.frame_codec import FrameBody
-from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
+from cellmesh.protocol.wire.frames import LivenessSet
 
 MAX_REQUEST_COUNT = 10  # For each return. A report of any near radio destroys one.
 RETRY_ROUNDS = 3  # The least, and the most that a random delay adds.
@@ -53,8 +53,7 @@ class PeerEvidence:
 
     def add_request(self, body: FrameBody, now_us: int) -> None:
         if self.is_request_due(now_us):
-            address, step = self._context.address, body.origin.time_us // LIVENESS_STEP_US
-            body.add_item(LivenessSet(step, range(address, address + 1), ()))
+            body.add_item(build_own_set(body))
             self._note_request(now_us)
 
     def add_answer(self, body: FrameBody, now_us: int) -> None:
