@@ -20,6 +20,7 @@ MIN_RETRY_ROW_COUNT = 100  # With fewer in a lap's turns, a captured report may 
 FULL_ROW_GROUP_SIZE = 16  # So many successive owners share the cycle of their full rows.
 FIRST_SET_US = (MAX_AGE_STEPS + 2) * LIVENESS_STEP_US  # In a cold start, most echoes come by then.
 SPREAD_US = 2 * LIVENESS_STEP_US  # Of evidence, to the weakest readers of a large mesh.
+SET_TIMEOUT_US = 5 * LIVENESS_STEP_US  # Relays send no sets while their rows renew all owners.
 MIN_ECHO_ROW_COUNT = 12  # In a turn. With fewer, most captured reports get no echo.
 ROW_COUNT_SMOOTHING = 0.05
 NEAR_MARGIN_DB = 10  # Below the strongest repeater's.
@@ -41,6 +42,7 @@ class Reporter:
         self.best_margin_db = 0.0  # Of the repeaters.
         self.is_weak = False  # Its reports are lost in a cold start too. See `WeakWindows`.
         self._omitted_tick = -1  # Up to this, liveness sets show that frames were lost.
+        self._set_tick: int | None = None  # Of the last set about this owner, or its first frame.
         self.has_many_repeaters = False  # Their turns may have no room for echoes.
         self._propagated_tick = -1  # The same, without the echoes that may not have left this area.
         self._predecessor_reports: dict[int, tuple[Row, int]] = {}
@@ -71,6 +73,8 @@ class Reporter:
     def note_sent_frame(self, mesh_us: int) -> None:
         if (tick := mesh_us // TICK_US) not in self._sent_ticks:
             self._sent_ticks.append(tick)
+        if self._set_tick is None:
+            self._set_tick = tick
 
     def note_relayed_rows(self, row_count: int) -> None:
         self._turn_row_count += ROW_COUNT_SMOOTHING * (row_count - self._turn_row_count)
@@ -146,6 +150,8 @@ class Reporter:
         """Take a liveness set from a relay's turn at `mesh_us`."""
         lag = 0 if item.mask >> self._address & 1 else dict(item.exceptions).get(self._address)
         step_tick_count = LIVENESS_STEP_US // TICK_US
+        if self._address in item.span:
+            self._set_tick = mesh_us // TICK_US
         if lag or item.mask >> self._address & 1:
             self.note_evidence((item.step - (lag or 0)) * step_tick_count, is_local)
         if not item.mask >> self._address & 1 and (
@@ -215,9 +221,13 @@ class Reporter:
         return is_idle and (echoed is None or row[3:5] != echoed[3:5])
 
     def _count_unheard_ticks(self, now_us: int) -> int:
-        """Among many relays, a missing echo may mean overload, so only a set proves a loss."""
+        """Among many relays, a missing echo may mean overload, so only a set proves a loss.
+
+        An overload brings many sets, so a long time without any is proof too.
+        """
         tick = self._state.get_row(self._address, Form.HEARTBEAT, now_us).tick
-        if self.has_many_repeaters:
+        has_sets = self._set_tick is None or tick < self._set_tick + SET_TIMEOUT_US // TICK_US
+        if self.has_many_repeaters and has_sets:
             tick = min(tick, self._omitted_tick)
         return max(0, tick - self._echoed_tick)
 
