@@ -310,6 +310,7 @@ class NodeState:
                 if receipt.owner == self._context.address:  # Older ones would outrank a low stamp.
                     stamp = self.clock.compute_stamp(now_us, SECOND_MS)
                     self._publish_record(receipt._replace(stamp=stamp))
+        self._gaps.note_contact(self._contact_us, now_us)
         self._contact_us = now_us
         self.presence.note_contact(now_us)
         if self._boot_ids.get(sender) != boot_id:
@@ -510,6 +511,7 @@ class NodeState:
         """Write the loss cell and return True, unless the earlier `loss` covers that stamp."""
         if is_new := loss is None or loss.stamp < recovered_stamp:
             self._owner.has_lost_disk = True
+            self._outbox.announce_loss()
             bound = self._outbox.compute_loss_bound(recovered_stamp, now_us)
             self._write_loss(bound, now_us)
         return is_new
