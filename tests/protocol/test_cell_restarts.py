@@ -66,6 +66,23 @@ def test_reader_that_was_off_during_a_shutdown_reports_it(start_mesh):
     assert mesh.finish().violations == []
 
 
+def test_wiped_reader_reports_no_shutdown_that_its_lost_disk_had_seen_end(start_mesh):
+    mesh = start_mesh(duration_s=2000)
+    mesh.send_message("ben", "#all", "before the wipe")
+    mesh.apply_action("shutdown", ["ana"])
+    mesh.advance(120)
+    mesh.apply_action("partition", ["ana", "ben"])
+    mesh.apply_action("start", ["ana"])
+    mesh.wait_until(lambda: get_state(mesh) is OwnerState.ALIVE, 300)
+    restart_node(mesh, "ben", "wipe")
+    mesh.apply_action("heal", ["ben"])
+    for _ in range(85):
+        mesh.advance(10)
+        assert get_state(mesh) is OwnerState.CATCHING_UP
+    mesh.wait_until(lambda: get_state(mesh) is OwnerState.GONE, 80)
+    assert mesh.finish().violations == []
+
+
 def test_restarted_readers_show_the_position_of_a_wiped_owner(start_mesh):
     mesh, readers = start_mesh(), ["ridge", "ben", "cho"]
     old_copy = mesh.write_cell("ana", PositionWrite(45.003, -120.002))

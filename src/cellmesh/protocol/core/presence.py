@@ -488,7 +488,12 @@ class Presence:
                 ended_us = received_us + SHUTDOWN_NOTICE_US // 2
             deadline_us = min(deadline_us, ended_us)
         elif end is not None and self._contact_duration_us >= self.catch_up_us:
-            deadline_us = min(deadline_us, received_us + SHUTDOWN_NOTICE_US)
+            ended_us = received_us + SHUTDOWN_NOTICE_US
+            if loss := self._store.cells[LOSS][self._context.address]:
+                # Only the lost disk may have heard the owner's next boot.
+                loss_us = loss.stamp * MILLISECOND_US - self._clock.offset_us
+                ended_us = max(ended_us, loss_us + GONE_TIMEOUT_US)
+            deadline_us = min(deadline_us, ended_us)
         # The host reports copies before events, so a gone report ends what these effects show.
         if is_live and (events := self._context.effects.events):
             is_live = OwnerGone(address) not in events
