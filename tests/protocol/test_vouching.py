@@ -2,6 +2,9 @@
 
 from types import SimpleNamespace
 
+import pytest
+
+from cellmesh.protocol.access.backbone import Backbone
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.interface import OwnerState
@@ -11,6 +14,7 @@ from cellmesh.protocol.sync.uplink import Uplink
 from cellmesh.protocol.sync.vouching import Voucher
 from cellmesh.protocol.sync.window import Window
 from cellmesh.protocol.wire.envelope import LOW_SLOT_BITS
+from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 from tests.support.frame_loss import drop_frames
 from tests.support.small_mesh import wait_for_non_relay
 from tests.support.valley import generate_valley, list_nodes, start_valley
@@ -86,3 +90,48 @@ def test_expiring_radio_sends_evidence_although_the_windows_are_busy(start_mesh,
     drop_frames(monkeypatch, record_and_drop_frame)
     mesh.advance(870)
     assert len(set(window_times_us)) >= 4
+
+
+def list_vouched_addresses(voucher, now_s):
+    items = []
+    body = SimpleNamespace(items=items, add_item=lambda item, *_: items.append(item))
+    voucher.add_sets(body, 0, now_s * SECOND_US)
+    return [item.span.start for item in items]
+
+
+@pytest.mark.parametrize(("relayed_s", "now_s"), [(1000, 1366), (None, 250)])
+def test_neighbour_is_vouched_for_in_its_second_cycle_if_a_set_omits_it(ana, relayed_s, now_s):
+    """Without `relayed_s`, both have just booted."""
+    clock, heard_us = ana.state.clock, ana.state.presence.heard_us
+    voucher, omitted, unmentioned = Voucher(ana.context, clock, ana.state.presence), 10, 20
+    for address in (omitted, unmentioned):
+        if relayed_s is not None:
+            heard_us[address] = relayed_s * SECOND_US
+        voucher.note_neighbour(address)
+        heard_us[address] = (now_s - 120) * SECOND_US
+    assert list_vouched_addresses(voucher, now_s) == []
+    step = (heard_us[omitted] + clock.offset_us) // LIVENESS_STEP_US
+    voucher.note_set(LivenessSet(step, range(15), ((omitted, 0),)), 0, (now_s - 10) * SECOND_US)
+    assert list_vouched_addresses(voucher, now_s) == [omitted]
+    voucher.note_relayed_evidence(omitted, heard_us[omitted] + clock.offset_us)
+    assert list_vouched_addresses(voucher, now_s) == []
+
+
+def test_radio_keeps_a_repeater_alive_that_no_other_node_hears(monkeypatch):
+    mesh = start_valley(generate_valley(8, 2, duration_s=3000), settling_time_s=200)
+    reader, owner = list_nodes(mesh, is_repeater=True)
+    radios = list_nodes(mesh, is_repeater=False)
+    for node in (reader, *radios[1:]):
+        mesh.set_link_blocked(owner, node, True)
+    drop_frames(monkeypatch, lambda x, _: x.origin.sender == owner and not x.origin.is_turn)
+    # Otherwise the repeater recruits that radio, which a real mesh's faults can prevent.
+    note_route = Backbone.note_route
+    monkeypatch.setattr(
+        Backbone, "note_route", lambda *args: args[1] != owner and note_route(*args)
+    )
+    for _ in range(25):
+        mesh.advance(60)
+        assert mesh.get_owner(reader, owner).state is OwnerState.ALIVE
+    mesh.apply_action("crash", [owner])
+    mesh.advance(930)
+    assert mesh.get_owner(reader, owner).state is OwnerState.GONE

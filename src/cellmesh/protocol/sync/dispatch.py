@@ -140,6 +140,8 @@ class FrameDispatcher:
             self._uplink.window.note_turn(neighbour.margin_db, now_us)
             if self._is_local_turn(sender):
                 self._uplink.voucher.note_neighbour(sender)
+            elif sender in self._grid.initial_colours:
+                self._uplink.voucher.note_repeater(sender)
             else:
                 self._uplink.voucher.note_relayed_evidence(sender, origin.time_us)
             self._uplink.admission.note_turn(Congestion in map(type, frame.items))
@@ -205,7 +207,7 @@ class FrameDispatcher:
         self._liveness.merge_set(item, now_us)
         if frame.origin.is_turn:
             if not (is_local := self._is_local_turn(frame.origin.sender)):
-                uplink.voucher.note_set(item, now_us)
+                uplink.voucher.note_set(item, frame.origin.sender, now_us)
             margin_db = self._neighbours[frame.origin.sender].margin_db
             uplink.reporter.note_set(item, is_local, margin_db, frame.origin.time_us)
 
@@ -256,7 +258,7 @@ class FrameDispatcher:
         state, (origin, exposure, demand, _) = self._state, reception
         if origin.is_turn:
             if not (is_local := self._is_local_turn(origin.sender)):
-                self._uplink.voucher.note_rows(rows)
+                self._uplink.voucher.note_rows(rows, origin.sender)
             self._uplink.reporter.note_relayed_rows(len(rows))
         else:
             self._uplink.note_rows(rows, frame.slot, now_us)

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from cellmesh.protocol.context import NodeContext
+from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.clock import MeshClock
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US, Presence
 from cellmesh.protocol.core.rows import TICK_US, Form, Row
@@ -22,11 +22,17 @@ class Voucher:
         self._heard_us = presence.heard_us
         # The newest evidence in any turn, of the neighbours that this node has heard since.
         self._relayed_us: dict[int, int] = {}
+        self._repeaters: set[int] = set()
         self._omitted_addresses: set[int] = set()  # Those of which a relay has missed a frame.
 
     def note_neighbour(self, address: int) -> None:
         """Take a frame outside the turns, before its evidence is merged."""
         self._relayed_us.setdefault(address, self._heard_us[address])
+
+    def note_repeater(self, address: int) -> None:
+        """Take a repeater's turn, which may reach no other. Only an omission shows that."""
+        self._repeaters.add(address)
+        self._relayed_us.setdefault(address, DISTANT_PAST_US)
 
     def receive_vouched_set(self, item: LivenessSet) -> list[Row]:
         """Take a set outside the turns, before it is merged; return the heartbeats to pass on.
@@ -44,19 +50,23 @@ class Voucher:
                 rows.append(Row(address, Form.HEARTBEAT, mesh_us // TICK_US))
         return rows
 
-    def note_rows(self, rows: Sequence[Row]) -> None:
+    def note_rows(self, rows: Sequence[Row], sender: int) -> None:
         for row in rows:
-            if row.address in self._relayed_us:
+            if row.address in self._relayed_us and row.address != sender:
                 self.note_relayed_evidence(row.address, row.tick * TICK_US)
 
-    def note_set(self, item: LivenessSet, now_us: int) -> None:
+    def note_set(self, item: LivenessSet, sender: int, now_us: int) -> None:
         step_us = item.step * LIVENESS_STEP_US - self._clock.offset_us
+        since_us = now_us - LIVENESS_STEP_US  # A radio's later frame may still be on its way.
         for address, relayed_us in list(self._relayed_us.items()):
+            if address == sender:
+                continue
             if item.mask >> address & 1:
                 self.note_relayed_evidence(address, item.step * LIVENESS_STEP_US)
             elif (
                 address in item.span
-                and relayed_us < step_us <= self._heard_us[address] < now_us - LIVENESS_STEP_US
+                and relayed_us < step_us <= self._heard_us[address]
+                and (address in self._repeaters or self._heard_us[address] < since_us)
             ):
                 self._omitted_addresses.add(address)
 
@@ -65,7 +75,8 @@ class Voucher:
             if mesh_us - self._clock.offset_us > relayed_us:
                 relayed_us = mesh_us - self._clock.offset_us
                 self._omitted_addresses.discard(address)
-            if relayed_us + LIVENESS_STEP_US < self._heard_us[address]:
+            is_behind = relayed_us + LIVENESS_STEP_US < self._heard_us[address]
+            if is_behind or address in self._repeaters:
                 self._relayed_us[address] = relayed_us
             else:
                 self._omitted_addresses.discard(address)
@@ -98,4 +109,4 @@ class Voucher:
         relayed_us = self._relayed_us[address]
         if address in self._omitted_addresses and relayed_us < now_us - OMITTED_AGE_US:
             return True
-        return max(0, relayed_us) < now_us - STALE_AGE_US
+        return address not in self._repeaters and max(0, relayed_us) < now_us - STALE_AGE_US
