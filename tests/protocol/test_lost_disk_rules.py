@@ -361,3 +361,27 @@ def test_lost_message_after_a_gap_is_marked_if_a_later_one_has_passed(ana, ben, 
     later = ana.send_message("#all", "later")
     assert ben.deliver_records(later, age_s=1)[-1] == "later"
     assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S)[-1] == "lost (order unknown)"
+
+
+def test_status_from_a_leading_clock_that_has_paused_waits_for_a_row(ana, ben, ridge):
+    """The pause makes the status of the leading clock seem to be the later one."""
+    ridge.wall_clock_error_s = HOUR_S
+    ridge.wipe().wall_clock_error_s = 0
+    ana.synchronize_clocks(ridge)
+    ana.timeline.advance(100)
+    leading = ana.write_status("all clear")
+    ridge.state.clock.store_time(ridge.now_us)
+    snapshot = ridge.take_snapshot()
+    ana.timeline.advance(10)
+    ana.wipe().write_status("need help")
+    ben.receive_all(ana)
+    assert ben.view_owner(ana).cells[STATUS].copy.value == "need help"
+    ana.timeline.advance(100)
+    ridge.boot(snapshot)
+    ben.synchronize_clocks(ridge)
+    ben.merge_records(leading)
+    assert STATUS not in ben.view_owner(ana).cells
+    ana.timeline.advance(30)
+    ana.receive_all(ben)
+    ben.receive_all(ana)
+    assert ben.view_owner(ana).cells[STATUS].copy.value == "need help"

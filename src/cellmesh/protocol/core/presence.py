@@ -348,6 +348,7 @@ class Presence:
             elif cell.value != held.value or abs(self._compute_lead_us(cell)) > STAMP_ERROR_US:
                 self._revoke_forked_proof(cell, written_us)  # Else it is the same write, raised.
                 self._revoke_unordered_proof(held, cell, written_us)
+                self._revoke_jumped_proof(held, cell, written_us)
             self._received_us[kind][address] = now_us
         self._store.set_cell(cell, written_us)
         effects = self._context.effects
@@ -407,6 +408,23 @@ class Presence:
         ):
             self._revoke_proof(cell)
             self._shown_texts.note_unordered_cell(held)
+
+    def _revoke_jumped_proof(self, held: Cell, cell: Cell, written_us: int) -> None:
+        """Withhold a text from before a jump of the clock, unless its age shows that it is later.
+
+        It may be a lost disk's. Its stamp cannot date it, because the other clock may have paused.
+        """
+        address, kind = cell[:2]
+        stamp_us = cell.stamp * MILLISECOND_US - self._clock.offset_us
+        if (
+            kind not in ROW_KINDS
+            and written_us < self._received_us[kind][address] < self.jumped_us
+            and stamp_us < self.jumped_us + WALL_MARGIN_US
+            and cell.value != held.value
+            and not is_urgent(cell)
+        ):
+            self._min_proofs_us[address, kind] = self.jumped_us
+            self._revoke_proof(cell)
 
     def _revoke_proof(self, cell: Cell) -> None:
         address, kind = cell[:2]
