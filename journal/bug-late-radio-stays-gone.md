@@ -15,6 +15,6 @@ next fix travels further. A first fix had no previous one, and so had the least 
 
 **What it leaves.** The first liveness set with the owner can still be 7 minutes away, and one run cannot show that no reader misses all rows until then.
 And on `morning` seed 1 at `c9333fc`, no repeater received any of one radio's 19 frames in its first 8 minutes. Most readers had it after 7, and 20 too late.
-A radio vouches for a neighbour only from 7 minutes after its own boot, which is the likely cause where a crew boots together. That is open.
+A radio vouched for a neighbour only from 7 minutes after its own boot, the likely cause where a crew boots together. [That is fixed](bug-weak-owner-reported-gone.md).
 
 **Test.** `test_first_position_of_a_late_owner_is_sent_more_often_than_an_update`.

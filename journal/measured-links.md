@@ -133,4 +133,4 @@ With plan, zones and marker, and the other changes of 0.6.0 to that day, but bef
 - **`north`'s false gone reports** are all at one truck. It received 8 to 20 turns a minute until 3,788 s, when the newest liveness set was 365 s old. For 420 s it then had no repeater above −5 dB,
   and counted as connected through links of 0 to 5 dB to radios. It looked for a relay after seven laps, recruited one at 0 to 2 dB, and received two of its turns, neither with a set.
   The first guess was that a partner masked its only repeater, but the plan leaves fewer readers under 1.5 turns in a lap than pairs by distance do: 0.33% against 0.43%.
-  Yet three builds with the plan had 27 to 292 false reports on this seed, and two without it had none. Why those escape was not traced, so the plan may be the cause. **It is not fixed**, and no small mesh shows it. Next to try: look for a relay after three silent laps, and send a set in a recruited relay's first turns.
+  Yet three builds with the plan had 27 to 292 false reports on this seed, and two without it had none. Why those escape was not traced, so the plan may be the cause. [Such a radio now asks for evidence](bug-weak-reader-reports-gone.md).
