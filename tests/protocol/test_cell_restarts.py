@@ -239,6 +239,19 @@ def test_gone_owner_that_is_only_heard_of_is_catching_up(ana, ben, timeline, is_
     assert ben.view_owner(ana).state is OwnerState.GONE
 
 
+def test_report_is_withdrawn_if_the_frame_of_the_notice_proves_the_next_boot(ana, ben, timeline):
+    ben.receive_all(ana)
+    ana.state.end_session(ana.now_us)
+    end, ended_us = ana.get_cell(ana, END), ben.now_us
+    timeline.advance(60)
+    ben.state.merge_record(end, ended_us, ben.now_us)
+    ben.state.note_alive([ana.address], ben.now_us, ben.now_us)
+    ben.sync_effects()
+    timeline.advance(1)
+    assert ben.view_owner(ana).state is OwnerState.CATCHING_UP
+    assert ben.take_events(GoneWithdrawn) == [GoneWithdrawn(ana.address)]
+
+
 def test_second_restart_does_not_renew_the_timeout_of_a_dead_radio(ana, ben, timeline):
     timeline.advance(600)
     ben.restart().state.note_alive([ana.address], -615 * SECOND_US, 0)

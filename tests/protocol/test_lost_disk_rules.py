@@ -373,10 +373,11 @@ def test_lost_message_after_a_gap_is_marked_if_a_later_one_has_passed(ana, ben, 
 
 
 def test_status_from_a_leading_clock_that_has_paused_waits_for_a_row(ana, ben, ridge):
-    """The pause makes the status of the leading clock seem to be the later one."""
-    ridge.wall_clock_error_s = HOUR_S
+    """The pause makes the status of the leading clock seem later, and no wall clock dates it."""
+    ridge.wall_clock_error_s, ana.wall_clock_error_s = HOUR_S, None
     ridge.wipe().wall_clock_error_s = 0
-    ana.synchronize_clocks(ridge)
+    ana.wipe().synchronize_clocks(ridge)
+    ana.wall_clock_error_s = 0
     ana.timeline.advance(100)
     leading = ana.write_status("all clear")
     ridge.state.clock.store_time(ridge.now_us)

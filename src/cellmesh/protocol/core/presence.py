@@ -86,6 +86,7 @@ class Presence:
         self._is_live = [False] * MAX_NODE_COUNT  # It has recent evidence, and no end in force.
         self._ends = Ends(context, clock, store)
         self._shown_texts = ShownTexts(context)
+        self._returned_addresses: set[int] = set()  # The next review withdraws their reports.
         self._gone: set[int] = set(context.load_record(GONE_KEY, ()))
         # When the timeout of an owner without evidence started, if not at the boot.
         self._silences_us: dict[int, int] = {}
@@ -260,6 +261,9 @@ class Presence:
     def review_owners(self, now_us: int) -> None:
         """Report the owners that have timed out, and store how long the overdue ones are silent."""
         self.next_review_us = now_us + SILENCE_STORE_INTERVAL_US
+        returned_addresses, self._returned_addresses = self._returned_addresses, set()
+        for address in sorted(returned_addresses):
+            self._review_owner(address, now_us)
         durations_us = {}
         overdue_us, ends = now_us - self.catch_up_us, self._store.cells[END]
         heard_us = self.heard_us
@@ -518,8 +522,11 @@ class Presence:
                 ended_us = max(ended_us, loss_us + GONE_TIMEOUT_US)
             deadline_us = min(deadline_us, ended_us)
         # The host reports copies before events, so a gone report ends what these effects show.
-        if is_live and (events := self._context.effects.events):
-            is_live = OwnerGone(address) not in events
+        if is_live and (events := self._context.effects.events) and OwnerGone(address) in events:
+            is_live = False
+            if end is None:
+                self._returned_addresses.add(address)
+                self.next_review_us = now_us
         if is_live and (end is None or (address not in self._gone and heard_us >= 0)):
             self._is_live[address] = True
             if address in self._gone:
