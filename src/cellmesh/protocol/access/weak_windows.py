@@ -27,5 +27,6 @@ class WeakWindows:
     def is_kept(self, slot: int) -> bool:
         return self._grid.count_slots(SlotKind.WINDOW, slot) % WEAK_WINDOW_ROUNDS == 0
 
-    def allows_control_frame(self, slot: int) -> bool:
-        return not (self._is_yielding if self.is_kept(slot) else self.is_weak)
+    def allows_control_frame(self, slot: int, is_expiring: bool) -> bool:
+        """An owner that `is_expiring` has few attempts left, so a weak one waits for the best."""
+        return not (self._is_yielding if self.is_kept(slot) else self.is_weak and is_expiring)

@@ -201,7 +201,7 @@ class FrameDispatcher:
     def _receive_liveness_set(self, item: LivenessSet, frame: Frame, now_us: int) -> None:
         uplink = self._uplink
         if not frame.origin.is_turn:  # A radio vouches for owners whose evidence no turn brings.
-            rows = uplink.voucher.receive_vouched_set(item)
+            rows = uplink.voucher.receive_vouched_set(item, now_us)
             if self.relay is not None:
                 self.relay.rows.note_rows(rows, (), 0, now_us)
         self._liveness.merge_set(item, now_us)

@@ -565,9 +565,10 @@ class Gossip:
             request = self._framer.create_frame(slot)
             self._evidence_requests.fill_window(request.body, now_us)
             return request if request.body.items else None
+        is_expiring = uplink.reporter.is_expiring(now_us)
         if (
             uplink.find_window(slot, now_us)
-            and (has_due_records or self._weak_windows.allows_control_frame(slot))
+            and (has_due_records or self._weak_windows.allows_control_frame(slot, is_expiring))
             and window.draw_access(slot, relay is not None, now_us)
             and (frame := uplink.build_window(slot, now_us))
         ):

@@ -40,6 +40,7 @@ QUIET_WEIGHT = 30
 NEIGHBOUR_GAIN = 1.6  # A row beside another costs half as much, so it may go along with that one.
 AGEING_FACTOR = 0.5  # Applies over a cycle, by which time a row is about to be replaced.
 MAX_FIRST_LIFETIME = 2.0  # The most that the age of a position adds to its lag when it is new.
+RETURNED_LAG = 5.0  # Of a heartbeat after a timeout. Readers have its owner as gone until then.
 REQUESTED_LAG = 0.5
 ECHO_LAG = 0.3  # Of a repeated report. One send takes it to about `DUE_LAG`.
 ECHO_EXPOSURE = 0.3  # The owner has probably heard such a turn too.
@@ -124,11 +125,13 @@ class RowSelector:
         for index, (address, form, tick, position, _, _, _) in enumerate(rows):
             if tick > self._ticks[address]:
                 advance_us = (tick - self._ticks[address]) * TICK_US
-                if advance_us >= GONE_TIMEOUT_US:
+                if is_returned := advance_us >= GONE_TIMEOUT_US:
                     self._returned_us = now_us
                 advance_us = min(advance_us, self._heartbeat_us)
                 lag = heartbeat_lags[address] * 2 ** (advance_us / HEARTBEAT_DOUBLING_US)
                 lag += heartbeat_weight * advance_us / self._heartbeat_us
+                if is_returned and not (form or self.is_single_path) and now_us > GONE_TIMEOUT_US:
+                    lag = max(lag, RETURNED_LAG)
                 heartbeat_lags[address] = min(lag, MAX_LAG)
                 self._ticks[address], self._reported_us[address] = tick, now_us
             if not exposure:  # The owner's own report, which needs an echo even if it is not new.

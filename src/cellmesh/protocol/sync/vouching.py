@@ -12,6 +12,7 @@ from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, LivenessSet
 STALE_AGE_US = 7 * LIVENESS_STEP_US  # A liveness set has shown newer evidence by then.
 OMITTED_AGE_US = 5 * LIVENESS_STEP_US  # Suffices once a set has omitted the neighbour.
 MIN_GAIN_US = 2 * LIVENESS_STEP_US  # Rounding to a step takes up to half of it.
+MAX_EARLY_COUNT = 2  # Of all radios' sets for an omitted neighbour. Each displaces three fixes.
 MAX_SET_COUNT = 3  # A third of a window. A report has room for one.
 
 
@@ -24,6 +25,7 @@ class Voucher:
         self._relayed_us: dict[int, int] = {}
         self._repeaters: set[int] = set()
         self._omitted_addresses: set[int] = set()  # Those of which a relay has missed a frame.
+        self._vouched_us: dict[int, tuple[int, ...]] = {}  # The last sets for those, of any radio.
 
     def note_neighbour(self, address: int) -> None:
         """Take a frame outside the turns, before its evidence is merged."""
@@ -34,12 +36,14 @@ class Voucher:
         self._repeaters.add(address)
         self._relayed_us.setdefault(address, DISTANT_PAST_US)
 
-    def receive_vouched_set(self, item: LivenessSet) -> list[Row]:
+    def receive_vouched_set(self, item: LivenessSet, now_us: int) -> list[Row]:
         """Take a set outside the turns, before it is merged; return the heartbeats to pass on.
 
         A set of many owners yields only those whose evidence it renews by `MIN_GAIN_US`.
         """
         rows, lags = [], dict(item.exceptions)
+        if len(item.span) == 1:
+            self._note_vouched(item.span.start, now_us)
         for address in item.span:
             if address == self._context.address:
                 continue
@@ -101,12 +105,21 @@ class Voucher:
         addresses.sort(key=lambda each: rng.random() * MIN_GAIN_US - gains_us[each])
         for address in addresses[:max_count]:
             step = (self._heard_us[address] + self._clock.offset_us) // LIVENESS_STEP_US
-            if (item := LivenessSet(step, range(address, address + 1), ())) not in body.items:
-                body.add_item(item, None, reserved_bits)
+            item = LivenessSet(step, range(address, address + 1), ())
+            if item not in body.items and body.add_item(item, None, reserved_bits):
+                self._note_vouched(address, now_us)
+
+    def _note_vouched(self, address: int, now_us: int) -> None:
+        if address in self._omitted_addresses:
+            self._vouched_us[address] = (*self._vouched_us.get(address, ()), now_us)[
+                -MAX_EARLY_COUNT:
+            ]
 
     def _is_stale(self, address: int, now_us: int) -> bool:
         """Without an omission, the evidence may be on its way, also for some time after a boot."""
         relayed_us = self._relayed_us[address]
         if address in self._omitted_addresses and relayed_us < now_us - OMITTED_AGE_US:
-            return True
+            times_us = self._vouched_us.get(address, ())
+            if sum(each > now_us - MIN_GAIN_US for each in times_us) < MAX_EARLY_COUNT:
+                return True
         return address not in self._repeaters and max(0, relayed_us) < now_us - STALE_AGE_US
