@@ -240,3 +240,17 @@ def test_relay_summarizes_the_range_in_which_another_has_fewer_records(ana, cho,
     holder.receive_summary(relay, ALL_TOPIC)
     holder.repair.summarizer.add_splits(body := cho.create_body(now_us=cho.now_us), 0)
     assert [(item.topics, item.counts) for item in body.items] == [((ALL_TOPIC,), (1,))]
+
+
+def test_radio_that_hears_one_of_many_repeaters_keeps_requesting(ana, relay, reader, topic):
+    relay.merge_records(ana.send_message("#all", "missed"))
+    reader.advance_in_contact(120)
+    reader.offers.relay_count = 1
+    reader.repair.note_repeater_count(1, reader.stack.now_us)
+    assert not reader.repair.absences.is_dense
+    reader.receive_summary(relay, topic)
+    reader.repair.note_repeater_count(1, reader.stack.now_us)
+    assert sum(bool(reader.take_requests()) for _ in range(40)) == 8
+    assert reader.repair.absences.is_dense  # So it asks its peers too.
+    reader.repair.note_repeater_count(1, reader.stack.now_us)
+    assert not reader.repair.absences.is_dense

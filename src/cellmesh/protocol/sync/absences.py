@@ -5,6 +5,7 @@ it has missed. It requests them only after a summary has shown that it lacks mai
 because all radios return together when the mesh starts.
 """
 
+from cellmesh.protocol.access.neighbours import NEIGHBOUR_TIMEOUT_LAPS
 from cellmesh.protocol.access.slots import SlotGrid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT
 from cellmesh.protocol.context import SECOND_US
@@ -25,8 +26,13 @@ class Absences:
         self._summary_us = clock.stored_us  # The mesh time of the last summary or sync.
         self._missed_range: KeyRange | None = None
         self._is_mail_missing = False
+        self._dense_until_us = 0
         self.ended_us = 0  # When the last absence did.
-        self.is_dense = False  # This node hears many repeaters, or did before an absence.
+        self.is_dense = False  # This node is among many repeaters, or was before an absence.
+
+    def note_dense_repeater(self, now_us: int) -> None:
+        """Take a sign that a repeater in range hears many. Terrain may hide those from a radio."""
+        self._dense_until_us = now_us + NEIGHBOUR_TIMEOUT_LAPS * self._grid.turn_interval_us
 
     def note_summary(self, mesh_us: int, now_us: int) -> None:
         """Take a repeater's."""
@@ -46,6 +52,7 @@ class Absences:
         is_absent = now_us + self._clock.offset_us > self._summary_us + self._min_duration_us
         is_count_low = is_absent or now_us < self.ended_us + self._min_duration_us
         self.is_dense = count > MAX_SPARSE_COUNT or (self.is_dense and is_count_low)
+        self.is_dense |= now_us < self._dense_until_us
 
     def note_differences(self, found: list[Difference]) -> None:
         """Take those of a topic of mail."""

@@ -185,6 +185,8 @@ class Repair:
     def receive_summary(self, item: Summary, reception: Reception, now_us: int) -> None:
         if reception.origin.sender in self._grid.initial_colours:
             self.absences.note_summary(reception.origin.time_us, now_us)
+            if item.counts and not (self._context.is_repeater or self._grid.are_turns_limited):
+                self.absences.note_dense_repeater(now_us)
             self._offer_own_messages(now_us)
         if self.is_relay:
             self.summarizer.note_heard_summary(item, reception.exposure, now_us)
