@@ -198,9 +198,9 @@ def test_returned_radio_offers_what_only_a_radio_has_acknowledged(
     message = reader.stack.send_acknowledged_message("#all", "from the canyon")
     reader.merge_records()
     (holder := DenseNode(cho, is_relay=True)).merge_records(message)
-    reader.repair.note_copy(message, cho.address, True)
+    reader.repair.note_copy(message, cho.address, True, reader.stack.now_us)
     if is_stored_by_repeater:
-        reader.repair.note_copy(message, relay.stack.address, False)
+        reader.repair.note_copy(message, relay.stack.address, False, reader.stack.now_us)
     timeline.advance(600)
     reader.receive_summary(holder, message.recipient)
     reader.receive_summary(relay, CELLS_TOPIC)

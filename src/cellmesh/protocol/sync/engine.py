@@ -300,6 +300,12 @@ class Gossip:
         )
         is_quiet = not is_dense and backbone.is_leaf(now_us)
         repair.set_role(backbone.is_relay and not (is_leaf or is_quiet), now_us)
+        repair.handover.are_turns_local = (
+            repair.is_relay
+            and backbone.hears_repeater
+            and not (context.is_repeater or backbone.has_radio_parent() or grid.are_turns_limited)
+            and (repair.absences.is_dense or self._window.are_turns_lost)
+        )
         self._peers.is_enabled = repair.absences.is_dense and not repair.is_relay
         if not self._backbone.is_relay:
             self.relay, self._window.are_turns_lost = None, False
@@ -575,7 +581,7 @@ class Gossip:
         self._turns.is_site_pending = (self._context.address, SITE) in self._state.unacknowledged
         if relays:  # Only a relay can echo.
             relay.repeat_own_records(now_us)
-        self._window.is_echo_unlikely = (
+        self._window.is_echo_unlikely = self._repair.handover.needs_window(now_us) or (
             not self._context.is_repeater
             and len(relays.keys() & self.grid.repeaters) >= MAX_SPARSE_COUNT
             and bool(self._state.unacknowledged)

@@ -64,7 +64,7 @@ class RecordReceiver:
         is_new = state.merge_record(record, created_us, now_us)
         self.spread_changes(now_us)
         self._uplink.window.calls.note_copy(record, reception)
-        self._repair.note_copy(record, origin.sender, is_new)
+        self._repair.note_copy(record, origin.sender, is_new, now_us)
         if relay is not None:
             relay.queue.note_heard_record(record, exposure, origin.sender)
             if relay.is_leaf and is_echo and not reception.is_local:
@@ -175,10 +175,14 @@ class RecordReceiver:
 
     def _note_echo(self, record: Record, reception: Reception, now_us: int) -> None:
         origin = reception.origin
-        # A radio that relays its own record may reach no other relay.
-        is_own_send = reception.is_local and record.owner == origin.sender
-        if not (is_own_send or self._needs_repeater(record, reception, now_us)):
+        is_pending = record.key in self._state.unacknowledged
+        # A radio that relays its own record may reach no other relay, and any no repeater.
+        is_local = reception.is_local and (
+            record.owner == origin.sender
+            or (self._repair.handover.are_turns_local and not is_pending)
+        )
+        if not (is_local or self._needs_repeater(record, reception, now_us)):
             self._uplink.note_echo(record, now_us)
         self._repair.custody.note_echo(record, origin.sender)
-        self._repair.note_copy(record, origin.sender, record.key in self._state.unacknowledged)
+        self._repair.note_copy(record, origin.sender, is_pending, now_us)
         self._state.note_held_elsewhere(record, (origin.sender, origin.session_id))

@@ -41,6 +41,7 @@ from cellmesh.protocol.sync.differences import (
     merge_differences,
     sort_differences,
 )
+from cellmesh.protocol.sync.handover import Handover
 from cellmesh.protocol.sync.index import (
     IndexEntry,
     RecordIndex,
@@ -117,6 +118,7 @@ class Repair:
         self.custody = Custody(context, state.store)
         self.absences = Absences(grid, state.clock)
         self.overheard = OverheardMessages()
+        self.handover = Handover(grid, state.store, self.overheard, offers)
         self._differences: dict[int, list[Difference]] = {}  # By topic, newest first.
         self._topics_due_us: dict[int, int] = {}
         self._requests_due_us: dict[int, tuple[int, int]] = {}  # By sender, with the interval.
@@ -147,12 +149,14 @@ class Repair:
         if isinstance(new, Message) and new.owner != self._context.address:
             self._plan_request(new, now_us)
 
-    def note_copy(self, record: Record, sender: int, is_new: bool) -> None:
+    def note_copy(self, record: Record, sender: int, is_new: bool, now_us: int) -> None:
         """Take a record of a full-power frame, or an own one that `sender` has acknowledged."""
         if sender in self._grid.initial_colours:
             self.overheard.remove_record(record)
         elif is_new and not self._context.is_repeater:
             self.overheard.add_record(record)
+            if self.is_relay or record.owner == self._context.address:
+                self.handover.add_message(record, now_us)
 
     def note_repeater_count(self, count: int, now_us: int) -> None:
         self.absences.note_repeater_count(count, now_us)
@@ -188,6 +192,9 @@ class Repair:
             if item.counts and not (self._context.is_repeater or self._grid.are_turns_limited):
                 self.absences.note_dense_repeater(now_us)
             self._offer_own_messages(now_us)
+            is_dense = self.absences.is_dense and not self._grid.are_turns_limited
+            if is_dense or self.handover.are_turns_local:
+                self.handover.offer_messages(now_us)
         if self.is_relay:
             self.summarizer.note_heard_summary(item, reception.exposure, now_us)
         else:
@@ -224,6 +231,8 @@ class Repair:
                     continue
                 elif self.is_relay or topic != ROWS_TOPIC or self._is_silent(record.owner, now_us):
                     self._offer_record(record, demand, now_us)
+                    if topic not in ROW_TOPICS:
+                        self.handover.note_lack(record, origin.sender, now_us)
         if not self.is_relay:
             return
         are_cells_lacked = self._grid.is_small and topic == CELLS_TOPIC and own_bits != bits
@@ -258,6 +267,8 @@ class Repair:
             self._offer_record(
                 message if needs_body else message._replace(body=None), demand, now_us
             )
+            if message.body is not None:
+                self.handover.note_lack(message, origin.sender, now_us)
             if message.body is not None or not needs_body:
                 lacked_numbers.discard(message.number)
         if lacked_numbers and ring and (self.is_relay or item.sender == self._context.address):

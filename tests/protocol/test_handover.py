@@ -1,0 +1,40 @@
+"""A crew behind a radio whose turns no repeater receives, as among many repeaters."""
+
+from itertools import combinations
+
+import pytest
+
+from cellmesh.node.writes import StatusWrite
+from cellmesh.protocol.core.records import STATUS
+from tests.field_faults.test_key_changes import start_linked_mesh
+from tests.support.frame_loss import drop_frames
+from tests.support.inbox import read_texts
+
+REPEATERS = [f"ridge-{index}" for index in range(8)]
+
+
+def start_crew_mesh(monkeypatch, seed):
+    """ "far" reaches the repeaters through "middle" and then "bridge"."""
+    pairs = [*combinations([*REPEATERS, "base", "bridge"], 2)]
+    pairs.remove(("base", "bridge"))
+    pairs += [("bridge", "middle"), ("middle", "far")]
+    mesh = start_linked_mesh([*REPEATERS, "base", "bridge", "middle", "far"], pairs, seed=seed)
+    for address in range(len(REPEATERS)):
+        drop_frames(
+            monkeypatch,
+            lambda frame, grid: frame.origin.is_turn and frame.origin.sender not in grid.repeaters,
+            address,
+        )
+    mesh.advance(400)
+    return mesh
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_relayed_message_and_status_reach_the_repeaters_in_windows(monkeypatch, seed):
+    mesh = start_crew_mesh(monkeypatch, seed)
+    mesh.send_message("middle", "base", "from the middle")
+    mesh.advance(2)
+    mesh.send_message("far", "base", "from the end")
+    status = mesh.write_cell("far", StatusWrite("at the end"))
+    mesh.wait_until(lambda: len(read_texts(mesh, "base")) == 2, 180)
+    mesh.wait_until(lambda: mesh.read_cell("base", "far", STATUS) == status, 600, 10)
