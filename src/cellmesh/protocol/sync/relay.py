@@ -89,6 +89,7 @@ REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pu
 MAX_WHOLE_SHARE = 0.45  # Of a turn. A longer record may be sent in fragments.
 RECENT_SUMMARY_SHARE = 0.5  # Of the turns, where readers hear many repeaters.
 ROW_SUMMARY_SHARE = 0.5  # The same while no row changes. Each has about a hundred owners.
+DUE_SWEEP_SHARE = 1 / 3  # Of the turns without answers, while a pass is due.
 IDLE_SUMMARY_COUNT = 4
 IDLE_SUMMARY_SCORE = 0.25
 PARALLEL_SUMMARY_SCORE = 16  # Among many relays, a summary of this score goes in every turn.
@@ -167,6 +168,7 @@ class Relay:
         )
         if is_returned:
             self.rows.note_returned_reader(now_us)
+            self._repair.cursor.note_return()
         if (member := self._state.directory.get_member(sender)) is None:
             return
         for topic in map_recipient_names(self._context.network, member):
@@ -414,8 +416,13 @@ class Relay:
         if ROWS_TOPIC in topics and repair.absences.is_dense and rng.random() < ROW_SUMMARY_SHARE:
             repair.summarizer.add_summaries(body, [ROWS_TOPIC], 1, 0, now_us)
         repair.summarizer.add_summaries(body, topics, summary_count, min_score, now_us)
-        if rng.random() * (1 + self._relay_count) < (1 if is_idle else 0.25):
-            repair.add_sweep(body, min(due_bits, int(body.free_bits * (1 - REQUEST_SHARE))))
+        is_single_path = not self.queue.has_parallel_paths()
+        sweep_share = (1 if is_idle else 0.25) / (1 + self._relay_count)
+        if is_single_path and repair.cursor.due_pass_count and not answers:
+            sweep_share = max(sweep_share, DUE_SWEEP_SHARE)
+        if rng.random() < sweep_share:
+            reserved_bits = min(due_bits, int(body.free_bits * (1 - REQUEST_SHARE)))
+            repair.add_sweep(body, reserved_bits, is_ordered=is_single_path)
         if not are_answers_first:
             self._add_answers(body, classes, due_bits)
 

@@ -55,6 +55,7 @@ from cellmesh.protocol.sync.index import (
 from cellmesh.protocol.sync.offers import Offers
 from cellmesh.protocol.sync.overheard import OverheardMessages
 from cellmesh.protocol.sync.summaries import Summarizer, find_settled_bound
+from cellmesh.protocol.sync.sweeps import SweepCursor
 from cellmesh.protocol.sync.undelivered import UndeliveredMessages
 from cellmesh.protocol.values import RING_SIZE
 from cellmesh.protocol.wire.frame_codec import FrameBody
@@ -76,6 +77,8 @@ MAX_FILTER_BITS_PER_RECORD = 10  # and then 2%.
 MIN_SPLIT_COUNT = 8  # A range with fewer records gets no smaller, and waits for more room.
 SWEEP_RECORD_COUNT = 24  # In an unprompted filter.
 SWEEP_SLACK_COUNT = 8  # Its upper bound is the shortest among a quarter of so many.
+SWEEP_BITS_PER_RECORD = 6  # In a pass. A filter then hides 6% of the missing records.
+FILTER_HEADER_BITS = 70  # With long bounds.
 READERS_PER_ROUND = 100  # The readers of a topic spread their requests over time at this rate.
 MAX_REQUEST_COUNT = 3  # For mail, by a radio, without a new summary.
 MAX_COUNTED_REQUEST_COUNT = 8  # The same if a count shows the lack. The later ones are rarer.
@@ -115,6 +118,7 @@ class Repair:
         self._own_topics = state.directory.own_recipients.keys()
         self.index = RecordIndex(state)
         self.summarizer = Summarizer(context, grid, self.index)
+        self.cursor = SweepCursor(self.index)
         self.custody = Custody(context, state.store)
         self.absences = Absences(grid, state.clock)
         self.overheard = OverheardMessages()
@@ -360,12 +364,21 @@ class Repair:
         ]
 
     def add_sweep(
-        self, body: FrameBody, reserved_bits: int, recent_count: int = 0, topic: int = ALL_TOPIC
+        self,
+        body: FrameBody,
+        reserved_bits: int,
+        recent_count: int = 0,
+        topic: int = ALL_TOPIC,
+        is_ordered: bool = False,
     ) -> None:
         """Add a filter of some range of all records, for radios that hold what no relay does.
 
-        With `recent_count`, the range has so many of the newest of `topic`.
+        With `recent_count`, the range has so many of the newest of `topic`. If `is_ordered`, it
+        continues a pass.
         """
+        if is_ordered:
+            self._continue_pass(body, reserved_bits)
+            return
         rng, end = self._context.rng, find_settled_bound(topic, body, self._grid)
         entries = self.index.list_entries(topic, 0, end)
         if not recent_count and len(entries) > SWEEP_RECORD_COUNT and rng.random() < 0.5:
@@ -376,6 +389,15 @@ class Repair:
         start = split_range(entries, 0, end, [recent_count or SWEEP_RECORD_COUNT])[-1]
         entries = [each for each in entries if each.key >= start]
         self._add_filter(body, Filter(topic, start, end, 0, 0), entries, reserved_bits)
+
+    def _continue_pass(self, body: FrameBody, reserved_bits: int) -> None:
+        limit = find_settled_bound(ALL_TOPIC, body, self._grid)
+        size_bits = min(body.free_bits - reserved_bits - FILTER_HEADER_BITS, MAX_FILTER_SIZE_BITS)
+        record_count = max(SWEEP_RECORD_COUNT // 2, size_bits // SWEEP_BITS_PER_RECORD)
+        start, end = self.cursor.choose_range(limit, record_count)
+        entries = self.index.list_entries(ALL_TOPIC, start, end)
+        if self._add_filter(body, Filter(ALL_TOPIC, start, end, 0, 0), entries, reserved_bits):
+            self.cursor.note_sent_range(start, end, limit)
 
     def _remove_held_numbers(self, item: MissingMessages) -> MissingMessages:
         """Neighbours would answer for those too. After a lost disk, a number may be ambiguous."""

@@ -1,0 +1,39 @@
+"""Rules by which repair on a single path ends in a bounded time, and not by chance."""
+
+from cellmesh.protocol.values import RING_SIZE
+from cellmesh.protocol.wire.frames import ALL_TOPIC, Filter
+from tests.protocol.test_small_mesh_backlog import build_turn, create_relay
+
+
+def fill_rings(relay_node, senders):
+    """Return the repair and the relay of `relay_node`, which holds a ring of each of `senders`."""
+    for _ in range(RING_SIZE):
+        relay_node.timeline.advance(4)
+        relay_node.merge_records(*(x.send_acknowledged_message("#all", "ok") for x in senders))
+    relay_node.timeline.advance(600)
+    repair, relay = create_relay(relay_node)
+    for old, new in relay_node.state.take_changes():
+        repair.index.note_change(old, new)
+    return repair, relay
+
+
+def list_filters(node, relay, turn_count):
+    filters = []
+    for _ in range(turn_count):
+        node.timeline.advance(13)
+        filters += [each for each in build_turn(node, relay) if isinstance(each, Filter)]
+    return filters
+
+
+def test_relay_sweeps_all_keys_soon_after_a_node_returns(ana, ben, cho, ridge):
+    repair, relay = fill_rings(ridge, [ana, ben, cho])
+    relay.set_peers(set(), 4, 0)
+    list_filters(ridge, relay, 200)
+    assert len(list_filters(ridge, relay, 100)) < 15
+    relay.note_sender(ana.address, 1, ridge.now_us)
+    swept = {
+        entry.key
+        for each in list_filters(ridge, relay, 45)
+        for entry in repair.index.list_entries(ALL_TOPIC, each.start, each.end)
+    }
+    assert swept == {each.key for each in repair.index.list_entries(ALL_TOPIC, 0, 1 << 60)}
