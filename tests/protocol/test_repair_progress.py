@@ -1,8 +1,15 @@
 """Rules by which repair on a single path ends in a bounded time, and not by chance."""
 
+import random
+from itertools import pairwise
+
 from cellmesh.protocol.values import RING_SIZE
 from cellmesh.protocol.wire.frames import ALL_TOPIC, Filter
+from tests.field_faults.test_key_changes import start_linked_mesh
 from tests.protocol.test_small_mesh_backlog import build_turn, create_relay
+from tests.support.frame_loss import drop_frames
+from tests.support.inbox import read_texts
+from tests.support.open_bugs import measure_wait_s
 
 
 def fill_rings(relay_node, senders):
@@ -37,3 +44,35 @@ def test_relay_sweeps_all_keys_soon_after_a_node_returns(ana, ben, cho, ridge):
         for entry in repair.index.list_entries(ALL_TOPIC, each.start, each.end)
     }
     assert swept == {each.key for each in repair.index.list_entries(ALL_TOPIC, 0, 1 << 60)}
+
+
+def measure_lossy_repair_s(monkeypatch, seed):
+    """Return when an old message has crossed the link of two relays that loses 70% of the frames."""
+    names, rng = ["ana", "ben", "cho", "dev", "eve", "fay"], random.Random(seed)
+    mesh = start_linked_mesh(names, pairwise(names), seed=seed)
+    mesh.advance(200)
+    for pair in (("cho", "dev"), ("dev", "cho")):
+        mesh.set_link_blocked(*pair, True)
+    mesh.send_message("ana", "fay", "text")
+    mesh.advance(60)
+    for name in names[:3]:
+        mesh.apply_action("crash", [name])
+        mesh.apply_action("start", [name])
+    for pair in (("cho", "dev"), ("dev", "cho")):
+        mesh.set_link_blocked(*pair, False)
+    with monkeypatch.context() as patch:
+        for sender, receiver in ((2, 3), (3, 2)):
+            drop_frames(
+                patch,
+                lambda frame, _, sender=sender: (
+                    frame.origin.sender == sender and rng.random() < 0.7
+                ),
+                receiver,
+            )
+        return measure_wait_s(mesh, lambda: read_texts(mesh, "fay"), 2400)
+
+
+def test_old_message_crosses_a_lossy_link_of_two_relays(monkeypatch):
+    delays_s = [measure_lossy_repair_s(monkeypatch, seed) for seed in range(1, 9)]
+    print(delays_s)
+    assert max(delays_s) < 900

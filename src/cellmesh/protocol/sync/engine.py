@@ -39,6 +39,7 @@ from cellmesh.protocol.wire.frames import (
     WeakReaderMarker,
 )
 
+MIN_RELIABLE_RATIO = 0.7  # Of a peer's turns. Below it, three in a row arrive one time in three.
 MAX_LISTEN_LAPS = 4  # For a clock, by a node that receives frames which it cannot open.
 CALL_REPORT_COUNT = 2  # The report slots that a call frame takes. They precede the window.
 BEACON_RELAY_COUNT = 1.5  # A node hears about this many beacons in a lap,
@@ -573,6 +574,9 @@ class Gossip:
         self._turns.peers = peers = self._backbone.list_peers(now_us)
         relays = self._neighbours.list_relays(now_us)
         relay.set_peers(peers, len(relays), len(relays.keys() - self.grid.repeaters))
+        self._repair.has_lossy_peer = not (
+            relay.queue.has_parallel_paths() or self.grid.are_turns_limited
+        ) and any(relays[each].delivery_ratio < MIN_RELIABLE_RATIO for each in peers)
         state, links = self._state, self._turns.links
         if not state.is_ended and (levels := links.claim_levels(state.presence.heard_us, now_us)):
             state.write_links(levels, now_us)

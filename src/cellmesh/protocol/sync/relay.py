@@ -89,6 +89,7 @@ REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pu
 MAX_WHOLE_SHARE = 0.45  # Of a turn. A longer record may be sent in fragments.
 RECENT_SUMMARY_SHARE = 0.5  # Of the turns, where readers hear many repeaters.
 ROW_SUMMARY_SHARE = 0.5  # The same while no row changes. Each has about a hundred owners.
+LOSSY_SUMMARY_SHARE = 0.5  # Of the turns without answers: those with all records, for a lossy peer.
 DUE_SWEEP_SHARE = 1 / 3  # Of the turns without answers, while a pass is due.
 IDLE_SUMMARY_COUNT = 4
 IDLE_SUMMARY_SCORE = 0.25
@@ -415,6 +416,8 @@ class Relay:
             repair.summarizer.add_recent_summary(body, topics, now_us)
         if ROWS_TOPIC in topics and repair.absences.is_dense and rng.random() < ROW_SUMMARY_SHARE:
             repair.summarizer.add_summaries(body, [ROWS_TOPIC], 1, 0, now_us)
+        if repair.has_lossy_peer and not answers and rng.random() < LOSSY_SUMMARY_SHARE:
+            repair.summarizer.add_summaries(body, [ALL_TOPIC], 1, 0, now_us)
         repair.summarizer.add_summaries(body, topics, summary_count, min_score, now_us)
         is_single_path = not self.queue.has_parallel_paths()
         sweep_share = (1 if is_idle else 0.25) / (1 + self._relay_count)

@@ -134,6 +134,7 @@ class Repair:
         self._awaited_topics: set[int] = set()  # Those of this node's last requests.
         self.unprompted_records: list[Record] = []  # To be sent, although no filter lacks them.
         self.is_relay = False
+        self.has_lossy_peer = False  # On a single path. An exchange then seldom gets through whole.
         self.is_answer_needed: Callable[[FrameOrigin, Record, int], bool] = lambda *_: True
         self.returned_us = 0  # When this node last heard a turn after a long time without one.
         self.need_count = 0  # It grows whenever this node learns of mail that it lacks.
@@ -242,7 +243,8 @@ class Repair:
         are_cells_lacked = self._grid.is_small and topic == CELLS_TOPIC and own_bits != bits
         if not origin.is_turn or are_cells_lacked:  # The next summary reveals a lost answer.
             self.summarizer.note_need(topic, True, now_us)
-        if own_bits == bits and origin.is_turn:  # This relay's own filter would be the same.
+        is_answered = self.has_lossy_peer and topic == ALL_TOPIC and not bits & ~own_bits
+        if origin.is_turn and (own_bits == bits or is_answered):  # An own filter would get nothing.
             self._set_differences(topic, start, end, [], now_us)
         # Relays disagree on which owners are alive, so each would answer the last one's filter.
         elif bits & ~own_bits and not (topic == LAST_ROWS_TOPIC and origin.is_turn):
@@ -608,6 +610,8 @@ class Repair:
         is_premature = self._is_premature(topic, now_us)
         differences[:] = [] if is_premature else self._list_unresolved_differences(topic)
         repeats, needs_window, is_mail = [], False, self._is_mail(topic)
+        is_lossy = self.has_lossy_peer and self.is_relay and topic == ALL_TOPIC
+        is_repeated = is_lossy or (is_mail and (topic < 0 or not self.is_relay))
         while differences:
             count = self._add_joint_filter(body, topic, differences, reserved_bits, now_us)
             if not count:
@@ -623,10 +627,10 @@ class Repair:
                     break
                 # Among few relays windows are mostly idle, and one holds a filter of 70 records.
                 needs_window = is_mail and self._offers.relay_count < MAX_SPARSE_COUNT
-            for each in differences[:count] if is_mail and (topic < 0 or not self.is_relay) else ():
+            for each in differences[:count] if is_repeated else ():
                 is_counted = 0 < each.expected_count < NEVER_US
                 if each.request_count + 1 < (
-                    MAX_COUNTED_REQUEST_COUNT if is_counted else MAX_REQUEST_COUNT
+                    MAX_COUNTED_REQUEST_COUNT if is_counted or is_lossy else MAX_REQUEST_COUNT
                 ):
                     repeats.append(each._replace(request_count=each.request_count + 1))
             del differences[:count]
@@ -635,7 +639,8 @@ class Repair:
             self.unanswered_count += 1
         elif repeats and not differences:
             excess_count = min(each.request_count for each in repeats) - MAX_REQUEST_COUNT + 1
-            self._topics_due_us[topic] = now_us + self._grid.spread_us * (1 + max(0, excess_count))
+            interval_count = 1 if is_lossy else 1 + max(0, excess_count)
+            self._topics_due_us[topic] = now_us + self._grid.spread_us * interval_count
         differences[:] = sort_differences(differences + repeats)
         if not differences:
             del self._differences[topic], self._topics_due_us[topic]
