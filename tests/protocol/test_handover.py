@@ -5,6 +5,7 @@ from itertools import combinations
 import pytest
 
 from cellmesh.node.writes import StatusWrite
+from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.core.records import STATUS
 from tests.field_faults.test_key_changes import start_linked_mesh
 from tests.support.frame_loss import drop_frames
@@ -25,6 +26,10 @@ def start_crew_mesh(monkeypatch, seed):
             lambda frame, grid: frame.origin.is_turn and frame.origin.sender not in grid.repeaters,
             address,
         )
+    bridge = len(REPEATERS) + 1  # It misses the windows, which it would repeat in its own.
+    drop_frames(
+        monkeypatch, lambda frame, grid: grid.get_kind(frame.slot) is SlotKind.WINDOW, bridge
+    )
     mesh.advance(400)
     return mesh
 

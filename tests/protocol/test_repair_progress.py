@@ -47,7 +47,7 @@ def test_relay_sweeps_all_keys_soon_after_a_node_returns(ana, ben, cho, ridge):
 
 
 def measure_lossy_repair_s(monkeypatch, seed):
-    """Return when an old message has crossed the link of two relays that loses 70% of the frames."""
+    """Return when an old message has crossed a link of two relays that loses 70% of the frames."""
     names, rng = ["ana", "ben", "cho", "dev", "eve", "fay"], random.Random(seed)
     mesh = start_linked_mesh(names, pairwise(names), seed=seed)
     mesh.advance(200)
