@@ -3,6 +3,7 @@
 import random
 from itertools import pairwise
 
+from cellmesh.protocol.sync.queue import GossipQueue
 from cellmesh.protocol.values import RING_SIZE
 from cellmesh.protocol.wire.frames import ALL_TOPIC, Filter
 from tests.field_faults.test_key_changes import start_linked_mesh
@@ -76,3 +77,15 @@ def test_old_message_crosses_a_lossy_link_of_two_relays(monkeypatch):
     delays_s = [measure_lossy_repair_s(monkeypatch, seed) for seed in range(1, 9)]
     print(delays_s)
     assert max(delays_s) < 900
+
+
+def test_answer_is_repeated_until_the_requesting_peer_has_it(ana, ben, cho, ridge):
+    queue, message = GossipQueue(ridge.address, ridge.grid), ana.send_message("#all", "text")
+    queue.set_peers({ben.address, cho.address}, 2)
+    queue.request_record(message, 1, 0)
+    queue.note_requester(message.key, ben.address)
+    for _ in range(2):
+        (item,) = queue.list_due_items(0)[1]
+        queue.note_send(item, 1)
+    queue.note_holder(message.key, ben.address)
+    assert queue.list_due_items(0) == ([], [])

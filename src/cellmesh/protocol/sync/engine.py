@@ -314,6 +314,7 @@ class Gossip:
             self.relay = relay = self.relay_type(
                 context, grid, state, self._repair, self._fragmenter, self._liveness, now_us
             )
+            repair.note_requester = relay.queue.note_requester
             self._turns.start_relaying()
             self._update_peers(relay, now_us)
             for record in state.unacknowledged.values():

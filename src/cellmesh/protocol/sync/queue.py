@@ -159,6 +159,11 @@ class GossipQueue:
             ):
                 item.remove_requester(requester)
 
+    def note_requester(self, key: Key, requester: int) -> None:
+        """Take a filter that lacks the record. Call this after `request_record`."""
+        if key in self._items and not (self.has_parallel_paths() or self._are_turns_limited):
+            self._items[key].requesters.add(requester)
+
     def remove_item(self, key: Key) -> None:
         self._items.pop(key, None)
 
@@ -194,6 +199,10 @@ class GossipQueue:
         item.retry_count -= share
         if item.spread:
             item.spread.note_frame(self._address, share)
+        if not item.offset and (peers := self._list_requesting_peers(item)):
+            # An answer is repeated as a push is, or a lost one would need a new request.
+            item.holders = (item.holders if item.is_pushed else self.peers) - peers
+            item.retry_count = self._retry_count - 1
         if not item.offset:  # Last, so that a repeat starves no other item.
             item.demand, item.is_sent, item.is_lost = item.demand - 1, True, False
             self._items[item.record.key] = self._items.pop(item.record.key)
@@ -248,6 +257,8 @@ class GossipQueue:
             )
             if not item.is_sent and (is_sole_copy or is_at_front or self._is_needed_on_path(item)):
                 item.queued_us = now_us  # No other node may send it, so it waits for room.
+            elif self._list_requesting_peers(item):
+                item.queued_us = now_us  # Its retries follow the send.
             waited_us = now_us - item.queued_us
             is_awaiting_relay = self._is_lacked_by_peer(item) or (
                 is_sole_copy and self.has_parallel_paths()
@@ -293,6 +304,10 @@ class GossipQueue:
         if urgent.sent_us > since_us:
             return 0, urgent.sent_us
         return (1, -urgent.rank[0]) if urgent.noted_us > since_us else (2, 0)
+
+    def _list_requesting_peers(self, item: QueuedItem) -> set[int]:
+        is_requested = item.demand > 0 and not self._are_turns_limited
+        return item.requesters & self.peers if is_requested else set()
 
     def _is_lacked_by_peer(self, item: QueuedItem) -> bool:
         return item.retry_count > 0 and bool(self.peers - item.holders)

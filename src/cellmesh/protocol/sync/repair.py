@@ -28,7 +28,7 @@ from cellmesh.protocol.core.gaps import IDENTITY_NUMBERS, MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.recipients import list_recipients, map_recipient_names
-from cellmesh.protocol.core.records import FORK, LOSS, MEMBER, Message, Record, is_ring_ahead
+from cellmesh.protocol.core.records import FORK, LOSS, MEMBER, Key, Message, Record, is_ring_ahead
 from cellmesh.protocol.core.rows import TICK_US
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.provisioning import Member
@@ -136,6 +136,8 @@ class Repair:
         self.is_relay = False
         self.has_lossy_peer = False  # On a single path. An exchange then seldom gets through whole.
         self.is_answer_needed: Callable[[FrameOrigin, Record, int], bool] = lambda *_: True
+        # It gets each record that is offered for a filter, and the filter's sender.
+        self.note_requester: Callable[[Key, int], None] = lambda *_: None
         self.returned_us = 0  # When this node last heard a turn after a long time without one.
         self.need_count = 0  # It grows whenever this node learns of mail that it lacks.
         self.has_progress = False  # A request has had an answer.
@@ -236,6 +238,7 @@ class Repair:
                     continue
                 elif self.is_relay or topic != ROWS_TOPIC or self._is_silent(record.owner, now_us):
                     self._offer_record(record, demand, now_us)
+                    self.note_requester(record.key, origin.sender)
                     if topic not in ROW_TOPICS:
                         self.handover.note_lack(record, origin.sender, now_us)
         if not self.is_relay:
