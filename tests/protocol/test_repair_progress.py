@@ -3,6 +3,8 @@
 import random
 from itertools import pairwise
 
+from cellmesh.protocol.access.contention import WindowBackoff
+from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.sync.queue import GossipQueue
 from cellmesh.protocol.values import RING_SIZE
 from cellmesh.protocol.wire.frames import ALL_TOPIC, Filter
@@ -89,3 +91,13 @@ def test_answer_is_repeated_until_the_requesting_peer_has_it(ana, ben, cho, ridg
         queue.note_send(item, 1)
     queue.note_holder(message.key, ben.address)
     assert queue.list_due_items(0) == ([], [])
+
+
+def test_radios_that_hear_each_others_reservations_share_the_window(ana):
+    backoff, grid = WindowBackoff(ana.grid), ana.grid
+    slot = grid.get_slot(SlotKind.WINDOW, 100)
+    for address in range(1, 15):
+        backoff.note_contender(address, slot - 1)
+    assert 15 * backoff.get_probability(slot, False) < 2
+    assert backoff.get_probability(slot, True) == 1  # A new message does not wait.
+    assert backoff.get_probability(grid.get_slot(SlotKind.WINDOW, 110), False) == 1

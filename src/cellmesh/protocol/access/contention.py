@@ -19,6 +19,7 @@ BUSY_WEIGHT = 0.1  # Three such frames halve a retry's probability.
 BACKLOG_ROUNDS = 20  # The grants of this many rounds measure how many senders wait.
 CONGESTED_SHARE = 0.15  # Of those rounds.
 MAX_PERSISTENCE = 0.5
+CONTENDED_LOAD = 1.5  # Frames in a window, of all nodes that have reserved one.
 CONGESTED_PROBABILITY = 0.12
 GRANT_ROUNDS = 2  # A node defers for this long after a grant, in case it misses the next one.
 
@@ -67,6 +68,7 @@ class WindowBackoff:
         self._busy_rounds: deque[int] = deque(maxlen=BUSY_ROUNDS)
         self._granted_rounds: deque[int] = deque(maxlen=BACKLOG_ROUNDS)
         self._attempt_round = 0
+        self._contender_rounds: dict[int, int] = {}  # By address: of its last reservation.
 
     def get_probability(self, slot: int, is_fresh: bool, is_spaced: bool = False) -> float:
         """A first attempt after a pause is `is_fresh`, and defers to no grant.
@@ -87,6 +89,9 @@ class WindowBackoff:
             if self._repeat_count > 1:  # The turns are the bottleneck, and cannot echo more.
                 probability = min(probability, CONGESTED_PROBABILITY)
             probability = max(probability, persistence) * (is_echo_due or self._repeat_count < 1)
+        first_round = round_number - self._grid.cycle_us / self._grid.round_us - 1
+        contender_count = sum(each > first_round for each in self._contender_rounds.values())
+        probability = min(probability, CONTENDED_LOAD / (1 + contender_count))
         return probability * (1 - is_reserved / self._grid.lane_count)
 
     def is_congested(self, slot: int) -> bool:
@@ -102,6 +107,11 @@ class WindowBackoff:
             self._granted_rounds.append(self._granted_round)
         if is_own:
             self._own_round = self._granted_round
+
+    def note_contender(self, address: int, slot: int) -> None:
+        """Take another node's reservation. In a small mesh, a radio hears most that contend."""
+        if self._grid.is_small:
+            self._contender_rounds[address] = self._grid.count_slots(SlotKind.WINDOW, slot)
 
     def count_busy_windows(self, slot: int, round_count: int) -> int:
         """Return in how many of the `round_count` windows before `slot` a frame was heard."""

@@ -216,8 +216,10 @@ class FrameDispatcher:
                 self._uplink.add_token()
             if self.relay is not None:
                 self.relay.grants.note_grant(address, frame.slot)
-        elif self.relay is not None:
-            self.relay.grants.note_request(address, now_us)
+        else:
+            self._uplink.window.backoff.note_contender(address, frame.slot)
+            if self.relay is not None:
+                self.relay.grants.note_request(address, now_us)
 
     def _receive_beacon_item(
         self, item: Route | TurnUsage, frame: Frame, margin_db: float, now_us: int
