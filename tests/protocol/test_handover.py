@@ -5,7 +5,6 @@ from itertools import combinations
 import pytest
 
 from cellmesh.node.writes import StatusWrite
-from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.core.records import STATUS
 from tests.field_faults.test_key_changes import start_linked_mesh
 from tests.support.frame_loss import drop_frames
@@ -26,10 +25,6 @@ def start_crew_mesh(monkeypatch, seed):
             lambda frame, grid: frame.origin.is_turn and frame.origin.sender not in grid.repeaters,
             address,
         )
-    bridge = len(REPEATERS) + 1  # It misses the windows, which it would repeat in its own.
-    drop_frames(
-        monkeypatch, lambda frame, grid: grid.get_kind(frame.slot) is SlotKind.WINDOW, bridge
-    )
     mesh.advance(400)
     return mesh
 
@@ -37,9 +32,14 @@ def start_crew_mesh(monkeypatch, seed):
 @pytest.mark.parametrize("seed", [1, 2])
 def test_relayed_message_and_status_reach_the_repeaters_in_windows(monkeypatch, seed):
     mesh = start_crew_mesh(monkeypatch, seed)
+    for name in REPEATERS:  # The first windows are lost, and the crew's relays echo each other.
+        mesh.set_link_blocked("bridge", name, True)
     mesh.send_message("middle", "base", "from the middle")
     mesh.advance(2)
     mesh.send_message("far", "base", "from the end")
     status = mesh.write_cell("far", StatusWrite("at the end"))
+    mesh.advance(60)
+    for name in REPEATERS:
+        mesh.set_link_blocked("bridge", name, False)
     mesh.wait_until(lambda: len(read_texts(mesh, "base")) == 2, 180)
     mesh.wait_until(lambda: mesh.read_cell("base", "far", STATUS) == status, 600, 10)

@@ -77,7 +77,6 @@ def measure_lossy_repair_s(monkeypatch, seed):
 
 def test_old_message_crosses_a_lossy_link_of_two_relays(monkeypatch):
     delays_s = [measure_lossy_repair_s(monkeypatch, seed) for seed in range(1, 9)]
-    print(delays_s)
     assert max(delays_s) < 900
 
 
