@@ -254,3 +254,12 @@ def test_radio_that_hears_one_of_many_repeaters_keeps_requesting(ana, relay, rea
     assert reader.repair.absences.is_dense  # So it asks its peers too.
     reader.repair.note_repeater_count(1, reader.stack.now_us)
     assert not reader.repair.absences.is_dense
+
+
+def test_radio_behind_a_radio_among_many_repeaters_asks_its_peers(cho, reader, topic):
+    reader.advance_in_contact(120)
+    reader.repair.note_repeater_count(0, reader.stack.now_us)
+    reader.receive_summary(DenseNode(cho, is_relay=True), topic)
+    reader.repair.note_repeater_count(0, reader.stack.now_us)
+    assert reader.repair.absences.is_dense
+    assert not reader.repair.summarizer.has_counts

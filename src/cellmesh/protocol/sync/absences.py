@@ -26,13 +26,17 @@ class Absences:
         self._summary_us = clock.stored_us  # The mesh time of the last summary or sync.
         self._missed_range: KeyRange | None = None
         self._is_mail_missing = False
-        self._dense_until_us = 0
+        self._dense_until_us = [0, 0]  # By the sign of a radio, and of a repeater.
         self.ended_us = 0  # When the last absence did.
+        self.hears_dense_repeater = (
+            False  # Only then it gives the sign, or radios would keep it up.
+        )
         self.is_dense = False  # This node is among many repeaters, or was before an absence.
 
-    def note_dense_repeater(self, now_us: int) -> None:
-        """Take a sign that a repeater in range hears many. Terrain may hide those from a radio."""
-        self._dense_until_us = now_us + NEIGHBOUR_TIMEOUT_LAPS * self._grid.turn_interval_us
+    def note_dense_relay(self, is_repeater: bool, now_us: int) -> None:
+        """Take a sign that a relay in range is among many. Terrain may hide those from a radio."""
+        timeout_us = NEIGHBOUR_TIMEOUT_LAPS * self._grid.turn_interval_us
+        self._dense_until_us[is_repeater] = now_us + timeout_us
 
     def note_summary(self, mesh_us: int, now_us: int) -> None:
         """Take a repeater's."""
@@ -51,8 +55,12 @@ class Absences:
         """Take the number that this node hears. After an absence, it takes some laps to grow."""
         is_absent = now_us + self._clock.offset_us > self._summary_us + self._min_duration_us
         is_count_low = is_absent or now_us < self.ended_us + self._min_duration_us
-        self.is_dense = count > MAX_SPARSE_COUNT or (self.is_dense and is_count_low)
-        self.is_dense |= now_us < self._dense_until_us
+        self.hears_dense_repeater = (
+            count > MAX_SPARSE_COUNT
+            or (self.hears_dense_repeater and is_count_low)
+            or now_us < self._dense_until_us[True]
+        )
+        self.is_dense = self.hears_dense_repeater or now_us < self._dense_until_us[False]
 
     def note_differences(self, found: list[Difference]) -> None:
         """Take those of a topic of mail."""

@@ -167,7 +167,7 @@ class Repair:
 
     def note_repeater_count(self, count: int, now_us: int) -> None:
         self.absences.note_repeater_count(count, now_us)
-        self.summarizer.has_counts = self.absences.is_dense
+        self.summarizer.has_counts = self.absences.hears_dense_repeater
 
     def has_peer_requests(self) -> bool:
         return bool(self._requests_due_us or self._differences.keys() - {LAST_ROWS_TOPIC})
@@ -194,10 +194,11 @@ class Repair:
         return due_us if due_us > self.held_until_us else self.held_until_us
 
     def receive_summary(self, item: Summary, reception: Reception, now_us: int) -> None:
-        if reception.origin.sender in self._grid.initial_colours:
+        is_from_repeater = reception.origin.sender in self._grid.initial_colours
+        if item.counts and not (self._context.is_repeater or self._grid.are_turns_limited):
+            self.absences.note_dense_relay(is_from_repeater, now_us)
+        if is_from_repeater:
             self.absences.note_summary(reception.origin.time_us, now_us)
-            if item.counts and not (self._context.is_repeater or self._grid.are_turns_limited):
-                self.absences.note_dense_repeater(now_us)
             self._offer_own_messages(now_us)
             is_dense = self.absences.is_dense and not self._grid.are_turns_limited
             if is_dense or self.handover.are_turns_local:
