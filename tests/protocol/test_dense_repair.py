@@ -198,9 +198,9 @@ def test_returned_radio_offers_what_only_a_radio_has_acknowledged(
     message = reader.stack.send_acknowledged_message("#all", "from the canyon")
     reader.merge_records()
     (holder := DenseNode(cho, is_relay=True)).merge_records(message)
-    reader.repair.note_copy(message, cho.address, True)
+    reader.repair.note_copy(message, cho.address, True, reader.stack.now_us)
     if is_stored_by_repeater:
-        reader.repair.note_copy(message, relay.stack.address, False)
+        reader.repair.note_copy(message, relay.stack.address, False, reader.stack.now_us)
     timeline.advance(600)
     reader.receive_summary(holder, message.recipient)
     reader.receive_summary(relay, CELLS_TOPIC)
@@ -240,3 +240,26 @@ def test_relay_summarizes_the_range_in_which_another_has_fewer_records(ana, cho,
     holder.receive_summary(relay, ALL_TOPIC)
     holder.repair.summarizer.add_splits(body := cho.create_body(now_us=cho.now_us), 0)
     assert [(item.topics, item.counts) for item in body.items] == [((ALL_TOPIC,), (1,))]
+
+
+def test_radio_that_hears_one_of_many_repeaters_keeps_requesting(ana, relay, reader, topic):
+    relay.merge_records(ana.send_message("#all", "missed"))
+    reader.advance_in_contact(120)
+    reader.offers.relay_count = 1
+    reader.repair.note_repeater_count(1, reader.stack.now_us)
+    assert not reader.repair.absences.is_dense
+    reader.receive_summary(relay, topic)
+    reader.repair.note_repeater_count(1, reader.stack.now_us)
+    assert sum(bool(reader.take_requests()) for _ in range(40)) == 8
+    assert reader.repair.absences.is_dense  # So it asks its peers too.
+    reader.repair.note_repeater_count(1, reader.stack.now_us)
+    assert not reader.repair.absences.is_dense
+
+
+def test_radio_behind_a_radio_among_many_repeaters_asks_its_peers(cho, reader, topic):
+    reader.advance_in_contact(120)
+    reader.repair.note_repeater_count(0, reader.stack.now_us)
+    reader.receive_summary(DenseNode(cho, is_relay=True), topic)
+    reader.repair.note_repeater_count(0, reader.stack.now_us)
+    assert reader.repair.absences.is_dense
+    assert not reader.repair.summarizer.has_counts

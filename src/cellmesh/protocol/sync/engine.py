@@ -41,6 +41,7 @@ from cellmesh.protocol.wire.frames import (
     WeakReaderMarker,
 )
 
+MIN_RELIABLE_RATIO = 0.7  # Of a peer's turns. Below it, three in a row arrive one time in three.
 MAX_LISTEN_LAPS = 4  # For a clock, by a node that receives frames which it cannot open.
 CALL_REPORT_COUNT = 2  # The report slots that a call frame takes. They precede the window.
 BEACON_RELAY_COUNT = 1.5  # A node hears about this many beacons in a lap,
@@ -309,6 +310,12 @@ class Gossip:
         )
         is_quiet = not is_dense and backbone.is_leaf(now_us)
         repair.set_role(backbone.is_relay and not (is_leaf or is_quiet), now_us)
+        repair.handover.are_turns_local = (
+            repair.is_relay
+            and backbone.hears_repeater
+            and not (context.is_repeater or backbone.has_radio_parent() or grid.are_turns_limited)
+            and (repair.absences.is_dense or self._window.are_turns_lost)
+        )
         self._peers.is_enabled = repair.absences.is_dense and not repair.is_relay
         margin_db = max(margins_db, default=0) - backbone.interference_db
         self._weak_windows.update_class(None if backbone.is_relay else margin_db)
@@ -320,6 +327,7 @@ class Gossip:
             self.relay = relay = self.relay_type(
                 context, grid, state, self._repair, self._fragmenter, self._liveness, now_us
             )
+            repair.note_requester = relay.queue.note_requester
             self._turns.start_relaying()
             self._update_peers(relay, now_us)
             for record in state.unacknowledged.values():
@@ -587,6 +595,9 @@ class Gossip:
         self._turns.peers = peers = self._backbone.list_peers(now_us)
         relays = self._neighbours.list_relays(now_us)
         relay.set_peers(peers, len(relays), len(relays.keys() - self.grid.repeaters))
+        self._repair.has_lossy_peer = not (
+            relay.queue.has_parallel_paths() or self.grid.are_turns_limited
+        ) and any(relays[each].delivery_ratio < MIN_RELIABLE_RATIO for each in peers)
         state, links = self._state, self._turns.links
         if not state.is_ended and (levels := links.claim_levels(state.presence.heard_us, now_us)):
             state.write_links(levels, now_us)
@@ -595,7 +606,7 @@ class Gossip:
         self._turns.is_site_pending = (self._context.address, SITE) in self._state.unacknowledged
         if relays:  # Only a relay can echo.
             relay.repeat_own_records(now_us)
-        self._window.is_echo_unlikely = (
+        self._window.is_echo_unlikely = self._repair.handover.needs_window(now_us) or (
             not self._context.is_repeater
             and len(relays.keys() & self.grid.repeaters) >= MAX_SPARSE_COUNT
             and bool(self._state.unacknowledged)
