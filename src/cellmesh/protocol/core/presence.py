@@ -86,6 +86,7 @@ class Presence:
         self._is_live = [False] * MAX_NODE_COUNT  # It has recent evidence, and no end in force.
         self._ends = Ends(context, clock, store)
         self._shown_texts = ShownTexts(context)
+        self._returned_addresses: set[int] = set()  # The next review withdraws their reports.
         self._gone: set[int] = set(context.load_record(GONE_KEY, ()))
         # When the timeout of an owner without evidence started, if not at the boot.
         self._silences_us: dict[int, int] = {}
@@ -260,6 +261,9 @@ class Presence:
     def review_owners(self, now_us: int) -> None:
         """Report the owners that have timed out, and store how long the overdue ones are silent."""
         self.next_review_us = now_us + SILENCE_STORE_INTERVAL_US
+        returned_addresses, self._returned_addresses = self._returned_addresses, set()
+        for address in sorted(returned_addresses):
+            self._review_owner(address, now_us)
         durations_us = {}
         overdue_us, ends = now_us - self.catch_up_us, self._store.cells[END]
         heard_us = self.heard_us
@@ -349,6 +353,7 @@ class Presence:
             elif cell.value != held.value or abs(self._compute_lead_us(cell)) > STAMP_ERROR_US:
                 self._revoke_forked_proof(held, cell, written_us)  # Else it is one write, raised.
                 self._revoke_unordered_proof(held, cell, written_us)
+                self._revoke_jumped_proof(held, cell, written_us)
             self._received_us[kind][address] = now_us
         self._store.set_cell(cell, written_us)
         effects = self._context.effects
@@ -412,6 +417,23 @@ class Presence:
         ):
             self._revoke_proof(cell)
             self._shown_texts.note_unordered_cell(held)
+
+    def _revoke_jumped_proof(self, held: Cell, cell: Cell, written_us: int) -> None:
+        """Withhold a text from before a jump of the clock, unless its age shows that it is later.
+
+        It may be a lost disk's. Its stamp cannot date it, because the other clock may have paused.
+        """
+        address, kind = cell[:2]
+        stamp_us = cell.stamp * MILLISECOND_US - self._clock.offset_us
+        if (
+            kind not in ROW_KINDS
+            and written_us < self._received_us[kind][address] < self.jumped_us
+            and stamp_us < self.jumped_us + WALL_MARGIN_US
+            and cell.value != held.value
+            and not is_urgent(cell)
+        ):
+            self._min_proofs_us[address, kind] = self.jumped_us
+            self._revoke_proof(cell)
 
     def _revoke_proof(self, cell: Cell) -> None:
         address, kind = cell[:2]
@@ -493,10 +515,18 @@ class Presence:
                 ended_us = received_us + SHUTDOWN_NOTICE_US // 2
             deadline_us = min(deadline_us, ended_us)
         elif end is not None and self._contact_duration_us >= self.catch_up_us:
-            deadline_us = min(deadline_us, received_us + SHUTDOWN_NOTICE_US)
+            ended_us = received_us + SHUTDOWN_NOTICE_US
+            if loss := self._store.cells[LOSS][self._context.address]:
+                # Only the lost disk may have heard the owner's next boot.
+                loss_us = loss.stamp * MILLISECOND_US - self._clock.offset_us
+                ended_us = max(ended_us, loss_us + GONE_TIMEOUT_US)
+            deadline_us = min(deadline_us, ended_us)
         # The host reports copies before events, so a gone report ends what these effects show.
-        if is_live and (events := self._context.effects.events):
-            is_live = OwnerGone(address) not in events
+        if is_live and (events := self._context.effects.events) and OwnerGone(address) in events:
+            is_live = False
+            if end is None:
+                self._returned_addresses.add(address)
+                self.next_review_us = now_us
         if is_live and (end is None or (address not in self._gone and heard_us >= 0)):
             self._is_live[address] = True
             if address in self._gone:

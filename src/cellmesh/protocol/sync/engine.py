@@ -9,6 +9,7 @@ from cellmesh.protocol.access.duty import AirtimeBudget
 from cellmesh.protocol.access.neighbours import Neighbours
 from cellmesh.protocol.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT, TurnScheduler
+from cellmesh.protocol.access.weak_windows import WeakWindows
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import SITE
@@ -16,6 +17,7 @@ from cellmesh.protocol.core.rows import Row
 from cellmesh.protocol.sync.announcements import KeyAnnouncer
 from cellmesh.protocol.sync.bulletins import BulletinUplink
 from cellmesh.protocol.sync.dispatch import ABSENCE_LAPS, FrameDispatcher
+from cellmesh.protocol.sync.evidence_requests import EvidenceRequests
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame, Framer, OutgoingFrame
 from cellmesh.protocol.sync.liveness import Liveness
@@ -39,6 +41,7 @@ from cellmesh.protocol.wire.frames import (
     WeakReaderMarker,
 )
 
+MIN_RELIABLE_RATIO = 0.7  # Of a peer's turns. Below it, three in a row arrive one time in three.
 MAX_LISTEN_LAPS = 4  # For a clock, by a node that receives frames which it cannot open.
 CALL_REPORT_COUNT = 2  # The report slots that a call frame takes. They precede the window.
 BEACON_RELAY_COUNT = 1.5  # A node hears about this many beacons in a lap,
@@ -86,6 +89,10 @@ class Gossip:
         self._peers = PeerRepair(context, grid, state, self._repair, evidence)
         self._bulletins = BulletinUplink(context, grid, state)
         self._borrower = TurnBorrower(context, grid)
+        self._weak_windows = WeakWindows(grid)
+        self._evidence_requests = EvidenceRequests(
+            context, grid, state.presence, self._liveness, self._weak_windows
+        )
         self._window = self.window_type(context, grid, state, self._fragmenter, self._offers)
         self.uplink = Uplink(
             context, grid, state, self._framer, self._backbone, self._repair, self._window
@@ -215,6 +222,7 @@ class Gossip:
             self._records.spread_changes(now_us)
         elif frame.items or not origin.is_turn or sender in self.grid.initial_colours:
             self._peers.note_sender(sender, margin_db, now_us)
+            self._evidence_requests.note_frame(frame, now_us)
             if (
                 origin.is_turn
                 and not self._context.is_repeater
@@ -231,7 +239,9 @@ class Gossip:
         self._dispatcher.receive_items(frame, margin_db, now_us)
 
     def _find_window(self, first_slot: int, now_us: int) -> int | None:
-        return self.uplink.find_window(first_slot, now_us)
+        return self.uplink.find_window(first_slot, now_us) or self._evidence_requests.find_window(
+            first_slot, now_us
+        )
 
     def _find_turn(self, first_slot: int, now_us: int) -> int:
         return self._turns.find_turn(first_slot, now_us)
@@ -300,13 +310,24 @@ class Gossip:
         )
         is_quiet = not is_dense and backbone.is_leaf(now_us)
         repair.set_role(backbone.is_relay and not (is_leaf or is_quiet), now_us)
+        repair.handover.are_turns_local = (
+            repair.is_relay
+            and backbone.hears_repeater
+            and not (context.is_repeater or backbone.has_radio_parent() or grid.are_turns_limited)
+            and (repair.absences.is_dense or self._window.are_turns_lost)
+        )
         self._peers.is_enabled = repair.absences.is_dense and not repair.is_relay
+        margin_db = max(margins_db, default=0) - backbone.interference_db
+        self._weak_windows.update_class(None if backbone.is_relay else margin_db)
+        self._evidence_requests.review_evidence(repair.absences.is_dense, now_us)
+        self.uplink.reporter.is_weak = self._weak_windows.is_weak
         if not self._backbone.is_relay:
             self.relay, self._window.are_turns_lost = None, False
         elif self.relay is None:
             self.relay = relay = self.relay_type(
                 context, grid, state, self._repair, self._fragmenter, self._liveness, now_us
             )
+            repair.note_requester = relay.queue.note_requester
             self._turns.start_relaying()
             self._update_peers(relay, now_us)
             for record in state.unacknowledged.values():
@@ -547,8 +568,15 @@ class Gossip:
 
     def _build_window(self, slot: int, now_us: int) -> OutgoingFrame | None:
         uplink, window, relay = self.uplink, self._window, self.relay
+        has_due_records = window.has_due_records(relay is not None, now_us)
+        if not has_due_records and self._evidence_requests.draw_access(slot, now_us):
+            request = self._framer.create_frame(slot)
+            self._evidence_requests.fill_window(request.body, now_us)
+            return request if request.body.items else None
+        is_expiring = uplink.reporter.is_expiring(now_us)
         if (
             uplink.find_window(slot, now_us)
+            and (has_due_records or self._weak_windows.allows_control_frame(slot, is_expiring))
             and window.draw_access(slot, relay is not None, now_us)
             and (frame := uplink.build_window(slot, now_us))
         ):
@@ -567,6 +595,9 @@ class Gossip:
         self._turns.peers = peers = self._backbone.list_peers(now_us)
         relays = self._neighbours.list_relays(now_us)
         relay.set_peers(peers, len(relays), len(relays.keys() - self.grid.repeaters))
+        self._repair.has_lossy_peer = not (
+            relay.queue.has_parallel_paths() or self.grid.are_turns_limited
+        ) and any(relays[each].delivery_ratio < MIN_RELIABLE_RATIO for each in peers)
         state, links = self._state, self._turns.links
         if not state.is_ended and (levels := links.claim_levels(state.presence.heard_us, now_us)):
             state.write_links(levels, now_us)
@@ -575,7 +606,7 @@ class Gossip:
         self._turns.is_site_pending = (self._context.address, SITE) in self._state.unacknowledged
         if relays:  # Only a relay can echo.
             relay.repeat_own_records(now_us)
-        self._window.is_echo_unlikely = (
+        self._window.is_echo_unlikely = self._repair.handover.needs_window(now_us) or (
             not self._context.is_repeater
             and len(relays.keys() & self.grid.repeaters) >= MAX_SPARSE_COUNT
             and bool(self._state.unacknowledged)

@@ -28,7 +28,7 @@ from cellmesh.protocol.core.gaps import IDENTITY_NUMBERS, MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.recipients import list_recipients, map_recipient_names
-from cellmesh.protocol.core.records import FORK, LOSS, MEMBER, Message, Record, is_ring_ahead
+from cellmesh.protocol.core.records import FORK, LOSS, MEMBER, Key, Message, Record, is_ring_ahead
 from cellmesh.protocol.core.rows import TICK_US
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.provisioning import Member
@@ -41,6 +41,7 @@ from cellmesh.protocol.sync.differences import (
     merge_differences,
     sort_differences,
 )
+from cellmesh.protocol.sync.handover import Handover
 from cellmesh.protocol.sync.index import (
     IndexEntry,
     RecordIndex,
@@ -54,6 +55,7 @@ from cellmesh.protocol.sync.index import (
 from cellmesh.protocol.sync.offers import Offers
 from cellmesh.protocol.sync.overheard import OverheardMessages
 from cellmesh.protocol.sync.summaries import Summarizer, find_settled_bound
+from cellmesh.protocol.sync.sweeps import SweepCursor
 from cellmesh.protocol.sync.undelivered import UndeliveredMessages
 from cellmesh.protocol.values import RING_SIZE
 from cellmesh.protocol.wire.frame_codec import FrameBody
@@ -75,6 +77,8 @@ MAX_FILTER_BITS_PER_RECORD = 10  # and then 2%.
 MIN_SPLIT_COUNT = 8  # A range with fewer records gets no smaller, and waits for more room.
 SWEEP_RECORD_COUNT = 24  # In an unprompted filter.
 SWEEP_SLACK_COUNT = 8  # Its upper bound is the shortest among a quarter of so many.
+SWEEP_BITS_PER_RECORD = 6  # In a pass. A filter then hides 6% of the missing records.
+FILTER_HEADER_BITS = 70  # With long bounds.
 READERS_PER_ROUND = 100  # The readers of a topic spread their requests over time at this rate.
 MAX_REQUEST_COUNT = 3  # For mail, by a radio, without a new summary.
 MAX_COUNTED_REQUEST_COUNT = 8  # The same if a count shows the lack. The later ones are rarer.
@@ -114,9 +118,11 @@ class Repair:
         self._own_topics = state.directory.own_recipients.keys()
         self.index = RecordIndex(state)
         self.summarizer = Summarizer(context, grid, self.index)
+        self.cursor = SweepCursor(self.index)
         self.custody = Custody(context, state.store)
         self.absences = Absences(grid, state.clock)
         self.overheard = OverheardMessages()
+        self.handover = Handover(grid, state.store, self.overheard, offers)
         self._differences: dict[int, list[Difference]] = {}  # By topic, newest first.
         self._topics_due_us: dict[int, int] = {}
         self._requests_due_us: dict[int, tuple[int, int]] = {}  # By sender, with the interval.
@@ -128,7 +134,10 @@ class Repair:
         self._awaited_topics: set[int] = set()  # Those of this node's last requests.
         self.unprompted_records: list[Record] = []  # To be sent, although no filter lacks them.
         self.is_relay = False
+        self.has_lossy_peer = False  # On a single path. An exchange then seldom gets through whole.
         self.is_answer_needed: Callable[[FrameOrigin, Record, int], bool] = lambda *_: True
+        # It gets each record that is offered for a filter, and the filter's sender.
+        self.note_requester: Callable[[Key, int], None] = lambda *_: None
         self.returned_us = 0  # When this node last heard a turn after a long time without one.
         self.need_count = 0  # It grows whenever this node learns of mail that it lacks.
         self.has_progress = False  # A request has had an answer.
@@ -147,16 +156,18 @@ class Repair:
         if isinstance(new, Message) and new.owner != self._context.address:
             self._plan_request(new, now_us)
 
-    def note_copy(self, record: Record, sender: int, is_new: bool) -> None:
+    def note_copy(self, record: Record, sender: int, is_new: bool, now_us: int) -> None:
         """Take a record of a full-power frame, or an own one that `sender` has acknowledged."""
         if sender in self._grid.initial_colours:
             self.overheard.remove_record(record)
         elif is_new and not self._context.is_repeater:
             self.overheard.add_record(record)
+            if self.is_relay or record.owner == self._context.address:
+                self.handover.add_message(record, now_us)
 
     def note_repeater_count(self, count: int, now_us: int) -> None:
         self.absences.note_repeater_count(count, now_us)
-        self.summarizer.has_counts = self.absences.is_dense
+        self.summarizer.has_counts = self.absences.hears_dense_repeater
 
     def has_peer_requests(self) -> bool:
         return bool(self._requests_due_us or self._differences.keys() - {LAST_ROWS_TOPIC})
@@ -183,9 +194,15 @@ class Repair:
         return due_us if due_us > self.held_until_us else self.held_until_us
 
     def receive_summary(self, item: Summary, reception: Reception, now_us: int) -> None:
-        if reception.origin.sender in self._grid.initial_colours:
+        is_from_repeater = reception.origin.sender in self._grid.initial_colours
+        if item.counts and not (self._context.is_repeater or self._grid.are_turns_limited):
+            self.absences.note_dense_relay(is_from_repeater, now_us)
+        if is_from_repeater:
             self.absences.note_summary(reception.origin.time_us, now_us)
             self._offer_own_messages(now_us)
+            is_dense = self.absences.is_dense and not self._grid.are_turns_limited
+            if is_dense or self.handover.are_turns_local:
+                self.handover.offer_messages(now_us)
         if self.is_relay:
             self.summarizer.note_heard_summary(item, reception.exposure, now_us)
         else:
@@ -222,12 +239,16 @@ class Repair:
                     continue
                 elif self.is_relay or topic != ROWS_TOPIC or self._is_silent(record.owner, now_us):
                     self._offer_record(record, demand, now_us)
+                    self.note_requester(record.key, origin.sender)
+                    if topic not in ROW_TOPICS:
+                        self.handover.note_lack(record, origin.sender, now_us)
         if not self.is_relay:
             return
         are_cells_lacked = self._grid.is_small and topic == CELLS_TOPIC and own_bits != bits
         if not origin.is_turn or are_cells_lacked:  # The next summary reveals a lost answer.
             self.summarizer.note_need(topic, True, now_us)
-        if own_bits == bits and origin.is_turn:  # This relay's own filter would be the same.
+        is_answered = self.has_lossy_peer and topic == ALL_TOPIC and not bits & ~own_bits
+        if origin.is_turn and (own_bits == bits or is_answered):  # An own filter would get nothing.
             self._set_differences(topic, start, end, [], now_us)
         # Relays disagree on which owners are alive, so each would answer the last one's filter.
         elif bits & ~own_bits and not (topic == LAST_ROWS_TOPIC and origin.is_turn):
@@ -256,6 +277,8 @@ class Repair:
             self._offer_record(
                 message if needs_body else message._replace(body=None), demand, now_us
             )
+            if message.body is not None:
+                self.handover.note_lack(message, origin.sender, now_us)
             if message.body is not None or not needs_body:
                 lacked_numbers.discard(message.number)
         if lacked_numbers and ring and (self.is_relay or item.sender == self._context.address):
@@ -347,12 +370,21 @@ class Repair:
         ]
 
     def add_sweep(
-        self, body: FrameBody, reserved_bits: int, recent_count: int = 0, topic: int = ALL_TOPIC
+        self,
+        body: FrameBody,
+        reserved_bits: int,
+        recent_count: int = 0,
+        topic: int = ALL_TOPIC,
+        is_ordered: bool = False,
     ) -> None:
         """Add a filter of some range of all records, for radios that hold what no relay does.
 
-        With `recent_count`, the range has so many of the newest of `topic`.
+        With `recent_count`, the range has so many of the newest of `topic`. If `is_ordered`, it
+        continues a pass.
         """
+        if is_ordered:
+            self._continue_pass(body, reserved_bits)
+            return
         rng, end = self._context.rng, find_settled_bound(topic, body, self._grid)
         entries = self.index.list_entries(topic, 0, end)
         if not recent_count and len(entries) > SWEEP_RECORD_COUNT and rng.random() < 0.5:
@@ -363,6 +395,15 @@ class Repair:
         start = split_range(entries, 0, end, [recent_count or SWEEP_RECORD_COUNT])[-1]
         entries = [each for each in entries if each.key >= start]
         self._add_filter(body, Filter(topic, start, end, 0, 0), entries, reserved_bits)
+
+    def _continue_pass(self, body: FrameBody, reserved_bits: int) -> None:
+        limit = find_settled_bound(ALL_TOPIC, body, self._grid)
+        size_bits = min(body.free_bits - reserved_bits - FILTER_HEADER_BITS, MAX_FILTER_SIZE_BITS)
+        record_count = max(SWEEP_RECORD_COUNT // 2, size_bits // SWEEP_BITS_PER_RECORD)
+        start, end = self.cursor.choose_range(limit, record_count)
+        entries = self.index.list_entries(ALL_TOPIC, start, end)
+        if self._add_filter(body, Filter(ALL_TOPIC, start, end, 0, 0), entries, reserved_bits):
+            self.cursor.note_sent_range(start, end, limit)
 
     def _remove_held_numbers(self, item: MissingMessages) -> MissingMessages:
         """Neighbours would answer for those too. After a lost disk, a number may be ambiguous."""
@@ -573,6 +614,8 @@ class Repair:
         is_premature = self._is_premature(topic, now_us)
         differences[:] = [] if is_premature else self._list_unresolved_differences(topic)
         repeats, needs_window, is_mail = [], False, self._is_mail(topic)
+        is_lossy = self.has_lossy_peer and self.is_relay and topic == ALL_TOPIC
+        is_repeated = is_lossy or (is_mail and (topic < 0 or not self.is_relay))
         while differences:
             count = self._add_joint_filter(body, topic, differences, reserved_bits, now_us)
             if not count:
@@ -588,10 +631,10 @@ class Repair:
                     break
                 # Among few relays windows are mostly idle, and one holds a filter of 70 records.
                 needs_window = is_mail and self._offers.relay_count < MAX_SPARSE_COUNT
-            for each in differences[:count] if is_mail and (topic < 0 or not self.is_relay) else ():
+            for each in differences[:count] if is_repeated else ():
                 is_counted = 0 < each.expected_count < NEVER_US
                 if each.request_count + 1 < (
-                    MAX_COUNTED_REQUEST_COUNT if is_counted else MAX_REQUEST_COUNT
+                    MAX_COUNTED_REQUEST_COUNT if is_counted or is_lossy else MAX_REQUEST_COUNT
                 ):
                     repeats.append(each._replace(request_count=each.request_count + 1))
             del differences[:count]
@@ -600,7 +643,8 @@ class Repair:
             self.unanswered_count += 1
         elif repeats and not differences:
             excess_count = min(each.request_count for each in repeats) - MAX_REQUEST_COUNT + 1
-            self._topics_due_us[topic] = now_us + self._grid.spread_us * (1 + max(0, excess_count))
+            interval_count = 1 if is_lossy else 1 + max(0, excess_count)
+            self._topics_due_us[topic] = now_us + self._grid.spread_us * interval_count
         differences[:] = sort_differences(differences + repeats)
         if not differences:
             del self._differences[topic], self._topics_due_us[topic]
