@@ -198,7 +198,8 @@ def test_missing_message_of_a_lost_disk_gives_a_gap_notice(ana, ben, ridge, late
     raised = [ana.state.store.get_record(each.key) for each in messages]
     ben.merge_records(ana.get_cell(ana, LOSS), *raised)
     entries = ben.wait_with_relay(ridge, GAP_TIMEOUT_S)
-    assert [each for each in entries if each != "reset"] == ["#all", "gap 0-2", "#all"]
+    expected = ["#all", "gap 0-2", "#all (order unknown)"]
+    assert [each for each in entries if each != "reset"] == expected
 
 
 @pytest.mark.parametrize(
