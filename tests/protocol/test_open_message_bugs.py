@@ -1,7 +1,9 @@
 """Messages after a sender's restore. journal/open-message-bugs.md has the open causes."""
 
+import msgspec
 import pytest
 
+from cellmesh.protocol.core.outbox import RESTORED_KEY
 from cellmesh.protocol.core.records import LOSS
 from cellmesh.protocol.values import RING_SIZE
 from tests.support.open_bugs import check_limit, expect_miss
@@ -43,6 +45,18 @@ def test_sender_withdraws_its_claim_to_a_message_that_it_lacks(ana, ben, ridge, 
     ben.merge_records(ana.get_cell(ana, LOSS), claim)
     assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S, [ana])[-1] == "second"
     assert ben.deliver_records(first) == ["first (late)"]
+
+
+def test_reader_stops_waiting_for_a_claimed_message_once_a_ring_has_followed(ana, ben, ridge):
+    """It lacks the headers of that ring, so it has no proof of the eviction."""
+    _, held = (ana.send_acknowledged_message("ben", text) for text in ("evicted", "held"))
+    ana.restart(ana.take_snapshot() | {RESTORED_KEY: msgspec.msgpack.encode(True)})
+    ben.merge_records(claim := ana.get_cell(ana, LOSS), held)
+    assert claim.value == held.stamp
+    first, *_, last = (ana.send_acknowledged_message("cho", "later") for _ in range(RING_SIZE))
+    ben.merge_records(first, last)
+    entries = ben.wait_with_relay(ridge, GAP_TIMEOUT_S, [ana])
+    assert [each.split()[0] for each in entries if each != "reset"] == ["gap", "held"]
 
 
 def read_kinds(reader, relay):

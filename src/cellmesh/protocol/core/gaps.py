@@ -237,14 +237,29 @@ class GapPolicy:
         )
 
     def _seems_evicted(self, hole: Hole) -> bool:
-        """Return whether the ring is full, and has no lower message of the missing one's session.
+        """Return whether a whole ring is higher, or is full without a lower message of the session.
 
         After a lost disk no reader may ever have proof. This only ends requests on others' behalf.
         """
         ring, (session_id, number) = self._store.rings[hole.message.owner], hole.link
-        return len(ring) >= RING_SIZE and not any(
-            link[0] == session_id and link[1] <= number for link in ring
+        return len(ring) >= RING_SIZE and (
+            not any(link[0] == session_id and link[1] <= number for link in ring)
+            or sum(each.rank > hole.message.rank for each in ring.values()) >= RING_SIZE
         )
+
+    def _is_intact(self, hole: Hole) -> bool:
+        """Return whether the sender's loss cell says that it holds the message.
+
+        That ends once it has sent a ring since, although this reader may lack some of the headers.
+        """
+        loss, ring = (
+            self._store.cells[LOSS][hole.message.owner],
+            self._store.rings[hole.message.owner],
+        )
+        if loss is None or not 0 <= hole.message.stamp <= (loss.value or -1):
+            return False
+        numbers = [each.number for each in ring.values() if each.stamp > loss.stamp]
+        return not numbers or max(numbers) - min(numbers) < RING_SIZE - 1
 
     def _may_give_up(self, hole: Hole, since_us: int, heard_us: int, now_us: int) -> bool:
         presence, sender = self._presence, hole.message.owner
@@ -255,8 +270,7 @@ class GapPolicy:
             2 * presence.catch_up_us, GONE_TIMEOUT_US
         )
         is_own_send = not hole.is_recovered and (loss is None or loss.stamp < hole.message.stamp)
-        is_intact = loss is not None and 0 <= hole.message.stamp <= (loss.value or -1)
-        if is_sender_heard and (is_own_send or is_intact):
+        if is_sender_heard and (is_own_send or self._is_intact(hole)):
             self._supplied_us[sender] = now_us
             return False  # The sender holds it, or will say that it has lost a disk.
         # The relays may have got it since an earlier request, and this reader missed the answer.
