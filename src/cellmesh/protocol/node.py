@@ -179,10 +179,13 @@ class CellNode:
 
     def _get_shutdown_us(self) -> int:
         """Stop once a relay has the last writes and the notice, unless others need this one."""
-        is_done = not self._state.unacknowledged and self._gossip.relay is None
-        return (
-            0 if is_done and self._shutdown_deadline_us != NEVER_US else self._shutdown_deadline_us
+        is_done = (
+            self._shutdown_deadline_us != NEVER_US
+            and not self._state.unacknowledged
+            and self._gossip.relay is None
+            and not self._gossip.notices.has_unrelayed_notices(self._now_us)
         )
+        return 0 if is_done else self._shutdown_deadline_us
 
     def _plan_timer(self, earliest_slot_us: int) -> int:
         return min(

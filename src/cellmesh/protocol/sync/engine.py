@@ -25,6 +25,7 @@ from cellmesh.protocol.sync.peers import PeerRepair
 from cellmesh.protocol.sync.reception import RecordReceiver
 from cellmesh.protocol.sync.relay import Relay, create_update
 from cellmesh.protocol.sync.repair import Repair
+from cellmesh.protocol.sync.shutdown_notices import ShutdownNotices
 from cellmesh.protocol.sync.uplink import Uplink
 from cellmesh.protocol.sync.weak_readers import is_weak_reader
 from cellmesh.protocol.sync.window import BACKLOG_RECORD_COUNT, Window
@@ -52,6 +53,7 @@ class Activity(Enum):
     TURN = auto()
     BORROWED_TURN = auto()
     CALL = auto()  # Urgent records or bulletins, outside this node's own slots.
+    NOTICES = auto()  # Of shutdowns, in an idle turn.
     ADVERTISEMENT = auto()
     PEER_FRAME = auto()
     CLOCK_TURN = auto()  # An empty frame with the clock. It does not make its sender a relay.
@@ -90,8 +92,9 @@ class Gossip:
         self.uplink = Uplink(
             context, grid, state, self._framer, self._backbone, self._repair, self._window
         )
+        self.notices = ShutdownNotices(context, grid, state, self._neighbours)
         self._records: RecordReceiver = RecordReceiver(
-            context, state, self._repair, self._fragmenter, self._offers, self.uplink
+            context, state, self._repair, self._fragmenter, self._offers, self.uplink, self.notices
         )
         self._dispatcher = FrameDispatcher(
             context,
@@ -153,6 +156,8 @@ class Gossip:
             slots[Activity.BORROWED_TURN] = grid.find_slot(SlotKind.TURN, first_slot)
         if self._has_calls() and Activity.CALL not in slots:
             slots[Activity.CALL] = self._find_call_slot(first_slot)
+        if Activity.NOTICES not in slots and self.notices.has_unspread_notices(now_us):
+            slots[Activity.NOTICES] = grid.find_slot(SlotKind.TURN, first_slot)
         # On another clock, a relay's turns may always collide with its neighbours' turns.
         needs_reports = (
             self.relay is None
@@ -309,7 +314,7 @@ class Gossip:
             )
             self._turns.start_relaying()
             self._update_peers(relay, now_us)
-            for record in state.unacknowledged.values():
+            for record in (*state.unacknowledged.values(), *self.notices.list_ends(now_us)):
                 relay.push_record(record, now_us)
             for record in self._offers.list_records():
                 relay.offer_record(record, 1, now_us)
@@ -370,6 +375,8 @@ class Gossip:
             if grid.get_kind(slot) is SlotKind.REPORT:
                 slot_count = grid.find_slot(SlotKind.WINDOW, slot) - slot
             frame = self._build_call(slot, slot_count, now_us)
+        elif activity is Activity.NOTICES:
+            frame = self._build_notices(slot, now_us)
         elif activity is Activity.PEER_FRAME:
             window = grid.find_slot(SlotKind.WINDOW, slot)
             frame = self._framer.create_frame(slot, False, slot_count := window - slot + 1)
@@ -536,6 +543,14 @@ class Gossip:
             if record.key not in added_keys and frame.body.add_item(update):
                 added_keys.add(record.key)
         return frame if records[0].key in added_keys else None
+
+    def _build_notices(self, slot: int, now_us: int) -> OutgoingFrame | None:
+        """Among many repeaters, a turn that seems idle is one whose senders collide here."""
+        if slot == self._slots.get(Activity.TURN):
+            return None
+        is_idle = self._turns.is_turn_idle(slot) and not self._liveness.has_many_repeaters
+        frame = self._framer.create_frame(slot)
+        return frame if self.notices.fill_frame(frame.body, is_idle, now_us) else None
 
     def _is_window_reserved(self, slot: int, now_us: int) -> bool:
         """A shutdown notice cannot wait, and a relay's window extends a single path."""

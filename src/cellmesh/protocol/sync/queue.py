@@ -246,7 +246,7 @@ class GossipQueue:
                 or (is_links(item.record) and item.spread is not None)
                 or (is_bulletin(item.record) and self.has_parallel_paths())
             )
-            if not item.is_sent and (is_sole_copy or is_at_front or self._is_needed_on_path(item)):
+            if not item.is_sent and (is_sole_copy or is_at_front or self.is_needed_on_path(item)):
                 item.queued_us = now_us  # No other node may send it, so it waits for room.
             waited_us = now_us - item.queued_us
             is_awaiting_relay = self._is_lacked_by_peer(item) or (
@@ -297,7 +297,7 @@ class GossipQueue:
     def _is_lacked_by_peer(self, item: QueuedItem) -> bool:
         return item.retry_count > 0 and bool(self.peers - item.holders)
 
-    def _is_needed_on_path(self, item: QueuedItem) -> bool:
+    def is_needed_on_path(self, item: QueuedItem) -> bool:
         return not self.has_parallel_paths() and self._is_lacked_by_peer(item)
 
 

@@ -20,6 +20,7 @@ from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.offers import Offers
 from cellmesh.protocol.sync.relay import MESSAGE_EXPOSURE, Relay
 from cellmesh.protocol.sync.repair import Reception, Repair
+from cellmesh.protocol.sync.shutdown_notices import ShutdownNotices
 from cellmesh.protocol.sync.uplink import Uplink
 from cellmesh.protocol.wire.frames import Acknowledgement, Fragment, Update
 
@@ -33,6 +34,7 @@ class RecordReceiver:
         fragmenter: Fragmenter,
         offers: Offers,
         uplink: Uplink,
+        notices: ShutdownNotices,
     ) -> None:
         self._context = context
         self._state = state
@@ -40,6 +42,7 @@ class RecordReceiver:
         self._fragmenter = fragmenter
         self._offers = offers
         self._uplink = uplink
+        self._notices = notices
         self.relay: Relay | None = None
 
     def receive_update(self, update: Update, reception: Reception, now_us: int) -> None:
@@ -64,6 +67,9 @@ class RecordReceiver:
         is_new = state.merge_record(record, created_us, now_us)
         self.spread_changes(now_us)
         self._uplink.window.calls.note_copy(record, reception)
+        self._notices.note_copy(record, now_us)
+        if is_echo and not self._needs_other_relay(record, reception, now_us):
+            self._notices.note_echo(record)
         self._repair.note_copy(record, origin.sender, is_new)
         if relay is not None:
             relay.queue.note_heard_record(record, exposure, origin.sender)
@@ -85,7 +91,7 @@ class RecordReceiver:
             is_sparse = self._offers.relay_count < MAX_SPARSE_COUNT
             if relay is not None or is_sparse or is_end(record):
                 self._offers.note_overheard_record(record, relay is not None, now_us)
-        elif is_new and relay is None and self._needs_repeater(record, reception, now_us):
+        elif is_new and relay is None and self._needs_other_relay(record, reception, now_us):
             self._offers.note_overheard_record(record, False, now_us)
 
     def receive_acknowledgement(
@@ -112,6 +118,7 @@ class RecordReceiver:
                 self._offers.remove_record(old.key)
             if new is not None:
                 self._uplink.window.note_record(new, now_us)
+                self._notices.note_record(new, now_us)
             if self.relay is None:
                 if new is not None and new.key in self._state.unacknowledged:
                     self._uplink.note_own_record(new, now_us)
@@ -164,9 +171,9 @@ class RecordReceiver:
             if not is_header and (successor := store.find_successor(record)):
                 self.offer_record(successor, demand, now_us)  # The neighbour may retain `record`.
 
-    def _needs_repeater(self, record: Record, reception: Reception, now_us: int) -> bool:
+    def _needs_other_relay(self, record: Record, reception: Reception, now_us: int) -> bool:
         """A radio that relays may stop before a repeater has a shutdown notice, which is urgent."""
-        return (
+        return self._notices.is_echo_void(record, reception, now_us) or (
             reception.is_local
             and is_end(record)
             and record.owner != self._context.address
@@ -175,10 +182,13 @@ class RecordReceiver:
 
     def _note_echo(self, record: Record, reception: Reception, now_us: int) -> None:
         origin = reception.origin
+        if self._notices.is_echo_void(record, reception, now_us):
+            return
         # A radio that relays its own record may reach no other relay.
         is_own_send = reception.is_local and record.owner == origin.sender
-        if not (is_own_send or self._needs_repeater(record, reception, now_us)):
+        if not (is_own_send or self._needs_other_relay(record, reception, now_us)):
             self._uplink.note_echo(record, now_us)
+            self._notices.note_echo(record)
         self._repair.custody.note_echo(record, origin.sender)
         self._repair.note_copy(record, origin.sender, record.key in self._state.unacknowledged)
         self._state.note_held_elsewhere(record, (origin.sender, origin.session_id))

@@ -72,6 +72,7 @@ CELL_EXPOSURE = 2.0
 KIND_EXPOSURES = {END: 6.0, SITE: 4.0, MEMBER: 1.5, REVOCATION: 4.0}
 KIND_EXPOSURES |= dict.fromkeys(PLACE_KINDS, 3.5)  # A reader needs each fragment of a polygon.
 END_REPEAT_INTERVAL_US = SHUTDOWN_NOTICE_US // 3  # The first sends share their losses.
+END_SHARE = 0.5  # Of a turn: the most that new shutdown notices take ahead of messages.
 OVERDUE_SHARE = 0.15  # Of any turn: the most that overdue evidence takes ahead of messages.
 # Shares of the room that is left, while rows are due. They are also the least that repair gets.
 MAIL_ANSWER_SHARE = 0.8
@@ -282,13 +283,24 @@ class Relay:
 
     def add_urgent_records(self, body: FrameBody, now_us: int) -> None:
         """They go by exposure alone: in a round robin of owners, a call would yield to all."""
-        items = [item for item in chain(*self.queue.list_due_items(now_us)) if self._is_first(item)]
-        items.sort(key=lambda item: (is_bulletin(item.record), item.exposure))
+        self._repeat_ends(now_us)
+        due_items = list(chain(*self.queue.list_due_items(now_us)))
+        items = sorted(
+            filter(self._is_first, due_items),
+            key=lambda item: (is_bulletin(item.record), item.exposure),
+        )
+        # A relay that stops has one or two turns left. Its notice yields only to its own call.
+        state = self._state
+        end = state.store.cells[END][self._context.address] if state.is_ended else None
+        update = create_update(state, end) if end else None
+        if update and not state.has_pending_call:
+            body.add_item(update)
         self._add_items(body, items, 0)
-        # A relay that stops has one or two turns left, and no other node has its notice.
-        end = self._state.unacknowledged.get((self._context.address, END))
-        if end is not None and is_end(end):
-            body.add_item(create_update(self._state, end))
+        if update and state.has_pending_call:
+            body.add_item(update)
+        ends = [x for x in due_items if x.record != end and self._is_end_first(x)]
+        ends.sort(key=lambda item: item.exposure)
+        self._add_items(body, ends, round(body.free_bits * (1 - END_SHARE)))
 
     def add_bulletins(self, body: FrameBody, now_us: int) -> None:
         """Add the new and the requested ones, and whole if they fit.
@@ -322,7 +334,6 @@ class Relay:
         """Call `add_urgent_records` first."""
         if (address := self.grants.grant_window(slot, now_us)) is not None:
             body.add_item(Reservation(address))
-        self._repeat_ends(now_us)
         added_records = [each.content for each in body.items if isinstance(each, Update)]
         fresh_items, answers = (
             [item for item in items if not (self._is_first(item) or item.record in added_records)]
@@ -379,6 +390,12 @@ class Relay:
         """In a small mesh, few readers lack a call after a message's exposure. It then waits."""
         is_spread = item.is_repeat and item.exposure >= MESSAGE_EXPOSURE
         return item.is_urgent and not (is_spread and self._grid.is_small)
+
+    def _is_end_first(self, item: QueuedItem) -> bool:
+        """Return whether `item` is a shutdown notice within its deadline, and few have sent it."""
+        return item.record in self._end_repeats_us and (
+            item.exposure < CELL_EXPOSURE or self.queue.is_needed_on_path(item)
+        )
 
     def _add_repair(
         self, body: FrameBody, answers: list[QueuedItem], due_bits: int, is_idle: bool, now_us: int
@@ -486,14 +503,8 @@ class Relay:
                 del self._end_repeats_us[end]
             elif now_us >= due_us:
                 self._end_repeats_us[end] += END_REPEAT_INTERVAL_US
-                texts = filter(None, store.list_text_cells(end.owner))
-                recent = [
-                    each for each in texts if each.stamp > end.stamp - SHUTDOWN_NOTICE_US // 1000
-                ]
-                for cell in (*recent, end):
+                for cell in (*list_last_texts(store, end), end):
                     self.queue.push_record(cell, CELL_EXPOSURE, now_us, now_us)
-            elif end.owner == self._context.address:  # A reader may hear only one of its turns.
-                self.queue.push_record(end, CELL_EXPOSURE, now_us, now_us)
 
     def _list_message_sizes(self, body: FrameBody, items: list[QueuedItem]) -> list[int]:
         """Return the bits of each message among `items`, or of enough of them to fill `body`."""
@@ -561,6 +572,12 @@ class Relay:
             ):
                 item.offset = (fragment.offset + len(fragment.data)) % fragment.size_bytes
                 self.queue.note_send(item, len(fragment.data) / fragment.size_bytes)
+
+
+def list_last_texts(store: RecordStore, end: Cell) -> list[Cell]:
+    """Return the text cells that the owner wrote shortly before `end`, which readers may lack."""
+    texts = filter(None, store.list_text_cells(end.owner))
+    return [each for each in texts if each.stamp > end.stamp - SHUTDOWN_NOTICE_US // 1000]
 
 
 def list_linked_headers(store: RecordStore, message: Message) -> list[Message]:

@@ -22,7 +22,6 @@ from cellmesh.protocol.sync.window import Window
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     LIVENESS_STEP_US,
-    Item,
     Reservation,
     Route,
     Rows,
@@ -80,7 +79,6 @@ class Uplink:
         self._evidence_window_us = 0  # When old evidence of this owner last called for a window.
         self._needs_window = False  # For a row or a route that does not fit into a report slot.
         self._needs_route = False  # In that window, so that a neighbour can offer a better one.
-        self._is_reservation_first = False  # In the next shutdown notice.
 
     def find_report_slot(self, first_slot: int) -> int:
         member_count = self._state.directory.count_members()
@@ -389,13 +387,9 @@ class Uplink:
         body, update = frame.body, create_update(self._state, end)
         has_room = body.count_bits(update) <= body.free_bits
         self._retry_us = now_us + SPREAD_ROUNDS * self._grid.round_us if has_room else NEVER_US
-        items: list[Item] = [update]
+        body.add_item(update)
         if len(self._state.unacknowledged) > 1 or not has_room:  # Those need a window in time.
-            # An end may leave no room for a reservation, so the two alternate as the first item.
-            items.insert(not self._is_reservation_first, Reservation(self._context.address))
-            self._is_reservation_first ^= True
-        for item in items:
-            body.add_item(item)
+            body.add_item(Reservation(self._context.address))
         return frame
 
     def _is_unanswered(self, slot: int, now_us: int) -> bool:
