@@ -94,6 +94,12 @@ class Hole(NamedTuple):
         return self.message.stamp - (self.message.stamp < 0 and self.link != self.message.link)
 
 
+def _is_covered(message: Message, notice: Cell) -> bool:
+    """Return whether `message` is stamped up to `notice`. An undated stamp has no such order."""
+    is_undated = 0 <= message.stamp < MAX_UNDATED_US // MILLISECOND_US <= notice.stamp
+    return message.stamp <= notice.stamp and not is_undated
+
+
 def _append_bounded(elements: list[Any], element: Any) -> None:
     elements.append(element)
     del elements[:-MAX_CURSOR_LIST_SIZE]
@@ -284,9 +290,17 @@ class Inbox:
         assert gap.session_id is not None
         self._flush_resets(sender, cursor)
         name, first_number = self._directory.get_name(sender), (gap.after_number + 1) * gap.is_exact
-        self._context.emit_event(
-            GapNoticed(sender, name, gap.session_id, first_number, gap.last_number)
-        )
+        # A retained message of a channel that this reader has joined is delivered before it passes.
+        last_number, notices = gap.last_number, []
+        while last_number > gap.after_number:
+            key = (sender, gap.session_id, last_number + 1)
+            delivered_number = self._delivered_ids.find_previous_number(key)
+            if delivered_number < last_number:
+                number = max(first_number, delivered_number and delivered_number + 1)
+                notices.append(GapNoticed(sender, name, gap.session_id, number, last_number))
+            last_number = delivered_number - 1
+        for notice in reversed(notices):
+            self._context.emit_event(notice)
         _append_bounded(cursor.gaps, gap)
         self._store_cursor(sender)
 
@@ -420,11 +434,7 @@ class Inbox:
             or self._precedes_noticed_loss(cursor, message)
             or (
                 fork is not None
-                and fork.stamp >= message.stamp
-                and not 0
-                <= message.stamp
-                < MAX_UNDATED_US // MILLISECOND_US
-                <= fork.stamp  # No order.
+                and _is_covered(message, fork)
                 and (cursor.is_forked or cursor.reset_sessions[-1:] == [fork.value])
             )
         )
@@ -437,7 +447,8 @@ class Inbox:
         loss = self._store.cells[LOSS][message.owner]
         return (
             loss is not None
-            and message.stamp <= loss.stamp < cursor.tip_stamp
+            and _is_covered(message, loss)
+            and loss.stamp < cursor.tip_stamp
             and cursor.tip is not None
             and cursor.tip[0] in cursor.reset_sessions
         )
@@ -479,6 +490,8 @@ class Inbox:
         ]
         for message in sorted(due_messages, key=_get_rank):
             if (text := self._open_text(message)) is not None:
+                if cursor.reset_sessions and cursor.tip and cursor.tip[0] != message.session_id:
+                    cursor.is_forked = True  # It may be later than those that have yet to pass.
                 self._deliver_message(cursor, message, text, True, False, now_us)
                 self._store_cursor(sender)
 
