@@ -99,6 +99,45 @@ def test_notice_omits_an_old_position_that_another_node_holds(ana, timeline, is_
     assert ana.get_cell(ana, END).value[0] == (None if is_acknowledged else position[2:])
 
 
+@pytest.mark.parametrize("has_status", [True, False])
+@pytest.mark.parametrize("has_earlier_position", [True, False])
+def test_reader_is_told_that_it_lacks_an_omitted_position(
+    ana, ben, timeline, has_earlier_position, has_status
+):
+    if has_status:
+        ana.write_status("on shift")
+    if has_earlier_position:
+        ana.write_position(45)
+    ben.receive_all(ana)
+    timeline.advance(60)
+    ana.write_position(46)
+    ana.state.note_held_elsewhere(position := ana.get_cell(ana, POSITION))
+    timeline.advance(4000)
+    ana.state.end_session(ana.now_us)
+    ben.merge_records(ana.get_cell(ana, END), age_s=1)
+    timeline.advance(100)
+    view = ben.view_owner(ana)
+    assert (view.has_shut_down, view.is_last_write_missing) == (True, True)
+    ben.merge_records(position, age_s=4100)
+    view = ben.view_owner(ana)
+    assert (view.has_shut_down, view.is_last_write_missing) == (True, False)
+
+
+@pytest.mark.parametrize("is_wiped", [True, False])
+def test_position_that_a_notice_lacks_delays_no_report_if_it_is_held(ana, ben, timeline, is_wiped):
+    ana.write_position(45)
+    ana.state.note_held_elsewhere(ana.get_cell(ana, POSITION))
+    ben.receive_all(ana)
+    timeline.advance(4000)
+    ben.state.note_alive([ana.address], ben.now_us, ben.now_us)
+    if is_wiped:
+        ana.wipe()
+    ana.state.end_session(ana.now_us)
+    ben.merge_records(ana.get_cell(ana, END), age_s=1)
+    view = ben.view_owner(ana)
+    assert (view.has_shut_down, view.is_last_write_missing) == (True, False)
+
+
 @pytest.mark.parametrize(("age_s", "state"), [(1000, "gone"), (60, "catching_up")])
 def test_walk_in_times_out_by_its_evidence(dee, ben, timeline, age_s, state):
     timeline.advance(2000)

@@ -5,16 +5,19 @@ A notice ends with its owner's next boot. That boot writes a cell with a later s
 no restart of the reader puts the notice in force again.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import product
 
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
 from cellmesh.protocol.core.clock import MILLISECOND_US, MeshClock
 from cellmesh.protocol.core.records import (
     END,
+    ROW_KINDS,
     SECOND_MS,
+    TEXT_HASH_BITS,
     TEXT_KINDS,
     Cell,
+    compute_fingerprint,
     compute_text_hash,
     has_dated_cells,
 )
@@ -41,9 +44,30 @@ def compute_written_us(last: Cell, end: Cell, ended_us: int) -> int:
     return ended_us - (end.stamp + SECOND_MS - last.stamp // TICK_MS * TICK_MS) * MILLISECOND_US
 
 
-def has_last_texts(store: RecordStore, end: Cell) -> bool:
-    """Return whether each text cell that `end` names is held."""
-    return end.value[-1] in _iterate_text_hashes(store.list_text_cells(end.owner))
+def compute_omission_mask(omitted: Iterable[Cell | None]) -> int:
+    """Return what a notice XORs into its text hash, to name the row cells that it omits."""
+    cells = tuple(filter(None, omitted))
+    return compute_fingerprint(cells) % (1 << TEXT_HASH_BITS) if cells else 0
+
+
+def find_text_hash(store: RecordStore, end: Cell) -> int:
+    """Return the text hash in `end`. It matches no texts if an omitted row cell is not held."""
+    hashes = _list_unmasked_hashes(store, end)
+    held_hashes = set(_iterate_text_hashes(store.list_text_cells(end.owner)))
+    return next((each for each in hashes if each in held_hashes), hashes[0])
+
+
+def has_last_cells(store: RecordStore, end: Cell) -> bool:
+    """Return whether each cell that `end` names is held."""
+    hashes = _list_unmasked_hashes(store, end)
+    return any(each in hashes for each in _iterate_text_hashes(store.list_text_cells(end.owner)))
+
+
+def _list_unmasked_hashes(store: RecordStore, end: Cell) -> list[int]:
+    """Each row cell that `end` lacks is first taken to be the held one, and then to be absent."""
+    kinds = (kind for kind, fields in zip(ROW_KINDS, end.value, strict=False) if fields is None)
+    choices = (dict.fromkeys((store.cells[kind][end.owner], None)) for kind in kinds)
+    return [end.value[-1] ^ compute_omission_mask(each) for each in product(*choices)]
 
 
 def _iterate_text_hashes(texts: list[Cell | None]) -> Iterator[int]:

@@ -21,6 +21,7 @@ from cellmesh.protocol.core.call_log import is_ended_by, is_known_ended
 from cellmesh.protocol.core.call_receipts import list_last_end_receipts
 from cellmesh.protocol.core.clock import MILLISECOND_US, WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.displaced_places import is_other_place
+from cellmesh.protocol.core.ends import compute_omission_mask
 from cellmesh.protocol.core.outbox import RESTORED_KEY
 from cellmesh.protocol.core.overwrites import (
     DISK_TAG_COUNT,
@@ -360,18 +361,19 @@ class Owner:
         return compute_row_hash(texts, kinds)
 
     def _build_end_value(self, now_us: int) -> tuple[Any, ...]:
-        """The notice must fit into a report, so it omits an old cell that another node holds."""
-        fields, is_dated = [], True
+        """The notice must fit into a report, so it only names an old cell that another holds."""
+        fields, omitted, is_dated = [], [], True
         for kind in ROW_KINDS:
             min_stamp = (now_us + self._clock.offset_us - MAX_ROW_AGES_US[kind]) // MILLISECOND_US
             cell = self.get_cell(kind)
             is_needed = cell is not None and (cell.stamp >= min_stamp or self.is_pending(kind))
             fields.append(cell[2:] if cell and is_needed else None)
+            omitted.append(None if is_needed else cell)
             if cell and is_needed:
                 written_us = self._store.written_us[kind][self._address] + self._clock.offset_us
                 is_dated &= written_us // TICK_US >= cell.stamp // TICK_MS
         text_hash = compute_text_hash(*self._store.list_text_cells(self._address))
-        return *fields, *(True,) * is_dated, text_hash
+        return *fields, *(True,) * is_dated, text_hash ^ compute_omission_mask(omitted)
 
     def _is_undated(self, kind: int) -> bool:
         """Return whether the write is of an earlier boot, and has no time on the present clock."""

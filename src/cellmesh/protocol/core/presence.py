@@ -13,7 +13,13 @@ from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SECOND_US, Node
 from cellmesh.protocol.core.clock import CLOCK_KEY, MILLISECOND_US, WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.columns import create_table
 from cellmesh.protocol.core.directory import Directory
-from cellmesh.protocol.core.ends import END_MARGIN_US, Ends, compute_written_us, has_last_texts
+from cellmesh.protocol.core.ends import (
+    END_MARGIN_US,
+    Ends,
+    compute_written_us,
+    find_text_hash,
+    has_last_cells,
+)
 from cellmesh.protocol.core.records import (
     BASIC_KINDS,
     CLIENT_KINDS,
@@ -158,7 +164,8 @@ class Presence:
                     store.store_cell(last)
                 if last == store.cells[last.kind][address]:
                     store.note_created(last, compute_written_us(last, cell, written_us))
-            self._prove_full_row(address, position, telemetry, cell.value[-1], written_us)
+            text_hash = find_text_hash(store, cell)
+            self._prove_full_row(address, position, telemetry, text_hash, written_us)
         elif kind not in (END, TELEMETRY):  # The telemetry's proof is that of a full row.
             self._proofs_us[kind][address] = max(self._proofs_us[kind][address], written_us)
         self.note_alive((address,), written_us, now_us)
@@ -293,7 +300,7 @@ class Presence:
             cells[True],
             last_known=cells[False],
             has_shut_down=is_gone and end is not None,
-            is_last_write_missing=end is not None and not has_last_texts(self._store, end),
+            is_last_write_missing=end is not None and not has_last_cells(self._store, end),
             is_reader_isolated=is_isolated,
             roster_name=self._directory.get_roster_name(address),
             is_revoked=self._directory.is_revoked(address),
@@ -487,7 +494,7 @@ class Presence:
         received_us = self._ends.received_us.get(address, 0)
         if end is not None and heard_us >= 0:
             ended_us = max(self._store.written_us[END][address], heard_us - END_MARGIN_US)
-            if not has_last_texts(self._store, end):
+            if not has_last_cells(self._store, end):
                 ended_us += LAST_CELLS_TIMEOUT_US
             if received_us > ended_us + SHUTDOWN_NOTICE_US:
                 ended_us = received_us + SHUTDOWN_NOTICE_US // 2

@@ -1,0 +1,47 @@
+# Shutdown notices that came late
+
+**Found by** a model tester's script (ten radios of `crew` stop together; 1 of 60 was late), and by the fault search: 35 of 4,441 seeds without a duty limit had `late_gone`, nearly all
+when a group stops at once.
+
+## Causes
+
+We logged every frame with the notice, and its receivers, in 24 of those seeds and 11 stops of the benchmark below.
+
+| Cause | Seen in |
+|---|---|
+| Only nodes that were stopping too received it. Their offers were due after they had stopped | `crew`, 1001816, 1001566 |
+| A relay that was stopping echoed it, which ended the owner's retries and the radios' offers | 1001830, 1002868 |
+| A reader's relays stopped. New ones arise after a neighbour timeout of 90 s, and did not push what they already held | 1000114, 1004737 |
+| Radios held it, but all their windows collided with a backlog | 1000620, 1002213 |
+| It waited among a relay's messages, once for 65 s | 1001043, 1002890 |
+| A stopping relay's turns were full of other nodes' calls | 1003001 |
+| Every second report had the reservation first, and then no room for the notice. That was the only frame to get through | Benchmark seeds 350015, 350044 |
+
+The script's late stop was no regression of a rule: in 1,080 such stops on 18 seeds, 2 were late before the fix. So any change that redraws collisions fails it about one time in nine.
+
+## Fix
+
+Windows and report slots are full when a group stops, but in a mesh with few relays many turn slots are idle, and one holds seven notices. `sync/shutdown_notices.py` uses them, as call frames,
+so the wire format stays. A holder sends if no lasting relay has the notice, or if a relay that it hears has stopped. Its probability rises by 1 / owners with each idle slot, and a copy resets it.
+A node sends each notice three times at most, so a failing channel carries no more. Relays put new notices ahead of messages, in up to half a turn.
+
+| Rejected | Why |
+|---|---|
+| A probability that doubles, as for offers | Without collision detection, 30 holders would settle at about six frames in a slot (estimated) |
+| Other radios' notices in the own report slot | One notice in 29 s for each survivor, at the cost of its position |
+| Dropping a parent as soon as its notice arrives | All radios of a rebooting repeater would become roots, and those that miss the notice gain nothing |
+
+## Measurements
+
+A benchmark draws the fault search's meshes of 5 to 29 nodes, and stops nodes without other faults. A third of the stops follow a burst of 40 messages. A stop is late if a reader that stays connected to a neighbour
+of the owner does not report it in 120 s. *Mixed* stops one node, a quarter or 60%; *groups* stops 30% or 70%, each after a last status.
+
+| Late stops | Mixed: 1,137 stops, seeds from 350000 | Groups: 1,072 stops, seeds from 351000 |
+|---|---|---|
+| Before | 21 | 41 |
+| Idle turns, priority at relays, no echo from a stopping relay, pushes of new relays | 3 | 8 |
+| Also the notice first in every report, and a busy turn for an unheard own notice | | 4 |
+
+The rules of each row were measured only together. Reports with a missing last write stayed at 28% in the groups (304 and 303).
+
+**Tests:** tests/protocol/test_shutdown_notice_spread.py.
