@@ -66,6 +66,23 @@ def test_reader_that_was_off_during_a_shutdown_reports_it(start_mesh):
     assert mesh.finish().violations == []
 
 
+def test_wiped_reader_reports_no_shutdown_that_its_lost_disk_had_seen_end(start_mesh):
+    mesh = start_mesh(duration_s=2000)
+    mesh.send_message("ben", "#all", "before the wipe")
+    mesh.apply_action("shutdown", ["ana"])
+    mesh.advance(120)
+    mesh.apply_action("partition", ["ana", "ben"])
+    mesh.apply_action("start", ["ana"])
+    mesh.wait_until(lambda: get_state(mesh) is OwnerState.ALIVE, 300)
+    restart_node(mesh, "ben", "wipe")
+    mesh.apply_action("heal", ["ben"])
+    for _ in range(85):
+        mesh.advance(10)
+        assert get_state(mesh) is OwnerState.CATCHING_UP
+    mesh.wait_until(lambda: get_state(mesh) is OwnerState.GONE, 80)
+    assert mesh.finish().violations == []
+
+
 def test_restarted_readers_show_the_position_of_a_wiped_owner(start_mesh):
     mesh, readers = start_mesh(), ["ridge", "ben", "cho"]
     old_copy = mesh.write_cell("ana", PositionWrite(45.003, -120.002))
@@ -220,6 +237,19 @@ def test_gone_owner_that_is_only_heard_of_is_catching_up(ana, ben, timeline, is_
     assert ben.view_owner(ana).state is OwnerState.CATCHING_UP
     timeline.advance(1)
     assert ben.view_owner(ana).state is OwnerState.GONE
+
+
+def test_report_is_withdrawn_if_the_frame_of_the_notice_proves_the_next_boot(ana, ben, timeline):
+    ben.receive_all(ana)
+    ana.state.end_session(ana.now_us)
+    end, ended_us = ana.get_cell(ana, END), ben.now_us
+    timeline.advance(60)
+    ben.state.merge_record(end, ended_us, ben.now_us)
+    ben.state.note_alive([ana.address], ben.now_us, ben.now_us)
+    ben.sync_effects()
+    timeline.advance(1)
+    assert ben.view_owner(ana).state is OwnerState.CATCHING_UP
+    assert ben.take_events(GoneWithdrawn) == [GoneWithdrawn(ana.address)]
 
 
 def test_second_restart_does_not_renew_the_timeout_of_a_dead_radio(ana, ben, timeline):

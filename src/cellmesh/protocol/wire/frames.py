@@ -96,7 +96,7 @@ class PeerMarker:
 
 @dataclass(frozen=True)
 class CallMarker:
-    """The first item of a frame with urgent records or bulletins, which may take any slot."""
+    """The first item of a frame with urgent records, bulletins or shutdown notices, in any slot."""
 
 
 class LinkChecks(NamedTuple):
