@@ -46,7 +46,6 @@ def create_line(seed, events):
 
 
 @pytest.mark.slow
-@expect_miss("journal/limited-sweep.md#open")
 def test_two_short_outages_of_a_limited_line_give_no_gone_report(tmp_path):
     side = tuple(each for each in range(NODE_COUNT) if each % REPEATER_COUNT < 4)
     events = (
@@ -55,13 +54,9 @@ def test_two_short_outages_of_a_limited_line_give_no_gone_report(tmp_path):
         Event(1650, Action.CRASH, (6,)),
         Event(1710, Action.START, (6,)),
     )
-    counts = []
     for seed in range(1, 7):
         result = Simulation(RunSetup(create_line(seed, events)), tmp_path / str(seed)).finish()
-        kinds = {each.kind for each in result.violations}
-        assert kinds <= {ViolationKind.FALSE_GONE, ViolationKind.GONE_WHILE_CONNECTED}
-        counts.append(len(result.violations))
-    check_limit(counts, 0, NODE_COUNT**2 // 2)
+        assert result.violations == [], f"{seed=}"
 
 
 @pytest.mark.slow

@@ -61,7 +61,10 @@ class PendingAcknowledgements:
 
     def _list_items(self, body: FrameBody) -> list[Acknowledgement]:
         """Return items for the pending records that `body` does not echo."""
-        covered = {each.content for each in body.items if type(each) is Update}
+        contents = (each.content for each in body.items if type(each) is Update)
+        return self._list_record_items({each for each in contents if isinstance(each, Record)})
+
+    def _list_record_items(self, covered: set[Record]) -> list[Acknowledgement]:
         items = []
         for _, (record, _) in sorted(self._demands.items(), reverse=True):
             if record not in covered:

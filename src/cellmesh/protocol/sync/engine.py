@@ -313,7 +313,7 @@ class Gossip:
         is_leaf = repair.absences.is_dense and not (
             context.is_repeater or backbone.has_dependent_radio(now_us)
         )
-        is_quiet = not is_dense and backbone.is_leaf(now_us)
+        is_quiet = not is_dense and self._is_leaf(now_us)
         repair.set_role(backbone.is_relay and not (is_leaf or is_quiet), now_us)
         repair.handover.are_turns_local = (
             repair.is_relay
@@ -343,6 +343,9 @@ class Gossip:
         if self.relay is not None:
             self.relay.is_leaf, self.relay.is_provisional = is_quiet, backbone.is_provisional()
         self._records.relay = self._dispatcher.relay = self.relay
+
+    def _is_leaf(self, now_us: int) -> bool:
+        return self._backbone.is_leaf(now_us)
 
     def _draw_lease(self, now_us: int) -> bool:
         """Only radios that have just won a window have a backlog. They share the free colours."""

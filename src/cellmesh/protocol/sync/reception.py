@@ -77,7 +77,7 @@ class RecordReceiver:
                 relay.queue.remove_item(record.key)
             relay.acknowledgements.add_exposure(record, exposure * is_whole)
             # A relay repeats only its own records until they are acknowledged.
-            is_awaited = not origin.is_turn or self._is_author(origin.sender, record)
+            is_awaited = not origin.is_turn or self.is_author(origin.sender, record)
             if is_awaited and not relay.is_busy and self._is_covered(record, origin.sender):
                 relay.acknowledgements.add_record(record, demand)
                 if is_new or origin.sender == record.owner:
@@ -142,7 +142,7 @@ class RecordReceiver:
             else:
                 self.relay.queue.push_record(record, MESSAGE_EXPOSURE, now_us, now_us)
 
-    def _is_author(self, address: int, record: Record) -> bool:
+    def is_author(self, address: int, record: Record) -> bool:
         """The owner of a receipt is the message's sender, but its author is the recipient."""
         if isinstance(record, Cell) and record.kind in SIGNED_KINDS:
             return True  # Any node may have taken it from the administrator.

@@ -326,6 +326,16 @@ class Repair:
             if body.add_item(Update(header, DISTANT_PAST_US), Purpose.REPAIR, reserved_bits):
                 del self._ring_proofs[sender]
         item_count = len(body.items)
+        self.add_message_requests(body, reserved_bits, now_us)
+        due_us = self._topics_due_us
+        # A topic that has waited for a lap goes first, so that mail cannot starve it.
+        for topic in sorted(due_us, key=lambda each: due_us[each] + (each < 0) * self._grid.lap_us):
+            if due_us[topic] <= now_us and (self._is_mail(topic) or not is_mail_only):
+                self._add_filters(body, topic, reserved_bits, now_us)
+        self.unanswered_count += len(body.items) > item_count
+
+    def add_message_requests(self, body: FrameBody, reserved_bits: int, now_us: int) -> None:
+        """Add those that name numbers, without any filter."""
         for sender, item in list(self._forwarded_requests.items()):
             item = self._remove_held_numbers(item)
             if not (self.is_relay and item.numbers) or body.add_item(item, None, reserved_bits):
@@ -334,12 +344,6 @@ class Repair:
         senders = [each for each in senders if self._requests_due_us[each][0] <= now_us]
         for sender in sorted(senders, key=self._state.has_blocked_call, reverse=True):
             self._add_message_request(body, sender, reserved_bits, now_us)
-        due_us = self._topics_due_us
-        # A topic that has waited for a lap goes first, so that mail cannot starve it.
-        for topic in sorted(due_us, key=lambda each: due_us[each] + (each < 0) * self._grid.lap_us):
-            if due_us[topic] <= now_us and (self._is_mail(topic) or not is_mail_only):
-                self._add_filters(body, topic, reserved_bits, now_us)
-        self.unanswered_count += len(body.items) > item_count
 
     def add_peer_requests(self, body: FrameBody) -> None:
         """Add the requests for all known differences in records, which stay due for the relays."""
@@ -573,7 +577,7 @@ class Repair:
         if not (requests := own_requests or state.list_missing_messages(sender, needs_all)):
             del self._requests_due_us[sender]
             return
-        if own_requests and self._is_dense_reader():
+        if own_requests and (self._is_dense_reader() or grid.are_turns_limited):
             requests = self._list_chain_requests(sender, own_requests)
         self._context.rng.shuffle(requests)
         item_count = len(body.items)

@@ -1,27 +1,41 @@
 """Slotted gossip under a duty cycle limit: which slots a node takes, and which it pays for."""
 
+from enum import Enum, auto
+
 from cellmesh.protocol.access.backbone import RENEWAL_MARGIN_DB
 from cellmesh.protocol.access.duty import Priority
 from cellmesh.protocol.access.neighbours import GOOD_MARGIN_DB
 from cellmesh.protocol.access.slots import LIMITED_TURN_COUNT, SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
+from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.recipients import map_recipient_names
-from cellmesh.protocol.core.records import Receipt, Record
+from cellmesh.protocol.core.records import Key, Message, Receipt, Record
 from cellmesh.protocol.sync.announcements import MAX_ANSWER_TURNS
 from cellmesh.protocol.sync.engine import Activity, Gossip
 from cellmesh.protocol.sync.framing import Frame, OutgoingFrame
 from cellmesh.protocol.sync.index import list_topics
 from cellmesh.protocol.sync.limited.airtime import FrameAllowance
+from cellmesh.protocol.sync.limited.awaited import AwaitedRecords
 from cellmesh.protocol.sync.limited.directions import UNKNOWN_HOP, Directions
+from cellmesh.protocol.sync.limited.filters import add_own_filters
+from cellmesh.protocol.sync.limited.frame_acknowledgements import FrameAcknowledgements, FrameLog
 from cellmesh.protocol.sync.limited.liveness import LimitedLiveness
 from cellmesh.protocol.sync.limited.relay import LimitedRelay
 from cellmesh.protocol.sync.limited.sweep import GATHERING_US, SWEEP_PERIOD_US, Stage, Sweep
-from cellmesh.protocol.sync.limited.turns import FILTER_BITS, OVERDUE_LAPS, TurnBuilder
+from cellmesh.protocol.sync.limited.turns import (
+    CLOCK_INTERVAL_US,
+    FILTER_BITS,
+    OVERDUE_LAPS,
+    TurnBuilder,
+)
 from cellmesh.protocol.sync.limited.window import LimitedOffers, LimitedWindow, is_pressing
 from cellmesh.protocol.sync.relay import Relay, create_update
+from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     CELLS_TOPIC,
+    ROW_TOPICS,
+    Filter,
     FrameOrigin,
     LivenessSet,
     Phase,
@@ -33,9 +47,19 @@ LATE_GATHERING_US = 20 * SECOND_US  # The first turns of a sweep follow its star
 MIN_REPORT_INTERVAL_US = GATHERING_US // 3
 EAGER_CALL_COUNT = 2  # The attempts of a call that may use the whole balance.
 ACCESS_PROBABILITY = 0.4  # Of a frame that one event may give many radios.
-FILTER_RECORD_COUNT = 16
+FILTER_ROUNDS = 6  # For each node in range, between the routine filters of a radio.
+ANSWER_BITS = 500  # An awaited record waits for no more airtime. The preamble takes half as much.
+NAMING_PERIODS = 4  # A parent forgets its child after ten.
 CHAIN_NEIGHBOUR_COUNT = 2
 RADIO_TURN_INDEX = LIMITED_TURN_COUNT - 1  # The turns before it in a round are the repeaters'.
+
+
+class Trigger(Enum):
+    """Why a relay takes the next turn."""
+
+    CALL = auto()  # Each relay that has heard it does so.
+    STAGE = auto()  # Of the relay at the next height.
+    OTHER_STAGE = auto()  # Two relays of one height may follow it, as after a restart between them.
 
 
 class LimitedGossip(Gossip):
@@ -62,33 +86,47 @@ class LimitedGossip(Gossip):
             self.uplink.confirmations,
             Sweep(self.grid.round_us, context.is_repeater, context.rng),
         )
+        self._frame_log = FrameLog()
+        self._awaited = self._window.awaited = AwaitedRecords(state.store)
+        self._repeated_keys: set[Key] = set()  # Those that the last frame has requested again.
         self._session_ids: dict[int, int] = {}  # By relay.
         self._heard_phase = Phase.NONE
-        self._is_triggered = False  # The last frame has brought a call, or made a stage due.
-        self._control_us = self._request_us = self._window_us = DISTANT_PAST_US
+        self._named_parent: tuple[int | None, int] = (None, DISTANT_PAST_US)  # And when.
+        self._trigger: Trigger | None = None
+        self._control_us = self._request_us = self._window_us = self._clock_us = DISTANT_PAST_US
 
     def _receive_items(self, frame: Frame, margin_db: float, now_us: int) -> None:
         origin, neighbour = frame.origin, self._neighbours.get(frame.origin.sender)
         since_us = now_us - 3 * SWEEP_PERIOD_US // 2
         is_returned = neighbour is None or neighbour.turn_us < since_us
         is_alone = not self._session_ids or self._dispatcher.turn_us < since_us
-        super()._receive_items(frame, margin_db, now_us)
         items = frame.items
+        pending = set(self.relay.acknowledgements.list_records() if self.relay else ())
+        requests = [each for each in items if isinstance(each, MissingMessages)]
+        self._repeated_keys = {x for each in requests for x in self._awaited.note_request(each)}
+        super()._receive_items(
+            frame._replace(items=self._frame_log.expand_items(items)), margin_db, now_us
+        )
+        self._note_records(frame, pending)
+        if not (self._repair.is_relay or origin.sender in self.grid.initial_colours):
+            self._answer_neighbour(frame, now_us)
         report = next((each for each in items if isinstance(each, TurnReport)), None)
+        # A relay that has restarted has lost its queue and its evidence.
+        is_absence = self._session_ids.get(origin.sender, origin.session_id) != origin.session_id
+        if is_absence and origin.is_turn:
+            self._liveness.renewals.note_restart(origin)
         self._liveness.note_sets(origin, [x for x in items if isinstance(x, LivenessSet)], now_us)
         if self.relay is not None:
             self._directions.note_frame(origin.sender)
             contents = (each.content for each in items if isinstance(each, Update))
             if any(isinstance(each, Record) and is_pressing(each) for each in contents):
-                self._trigger_turn()
+                self._trigger_turn(Trigger.CALL)
         if report is None or not origin.is_turn or origin.sender not in self._neighbours:
             return
         builder, turn = self._builder, self.grid.count_slots(SlotKind.TURN, frame.slot)
         is_missed = builder.log.note_heard_turn(
             origin.sender, turn, report, Update in map(type, items)
         )
-        # A relay that has restarted has lost its queue.
-        is_absence = self._session_ids.get(origin.sender, origin.session_id) != origin.session_id
         self._session_ids[origin.sender] = origin.session_id
         neighbour = self._neighbours[origin.sender]
         is_parent, is_near = (
@@ -103,6 +141,33 @@ class LimitedGossip(Gossip):
         if isinstance(self.relay, LimitedRelay):
             builder.log.apply_report(self.relay.queue, origin.sender, turn, report)
 
+    def _note_records(self, frame: Frame, pending: set[Record]) -> None:
+        """`pending` has the acknowledgements that were due before `frame`."""
+        contents = (each.content for each in frame.items if isinstance(each, Update))
+        records = [each for each in contents if isinstance(each, Record)]
+        own_records = [x for x in records if self._records.is_author(frame.origin.sender, x)]
+        if own_records:
+            self._frame_log.note_frame(frame.items)
+        if not isinstance(self.relay, LimitedRelay):
+            return
+        for record in records:
+            if record not in own_records and record not in pending:  # Only its author repeats it.
+                self.relay.acknowledgements.add_exposure(record, 1)
+            if not frame.origin.is_turn:
+                self.relay.queue.note_answer(record)
+
+    def _answer_neighbour(self, frame: Frame, now_us: int) -> None:
+        """The radios together have far more airtime than their relay, so each answers too."""
+        origin = frame.origin._replace(is_turn=False)
+        for item in frame.items:
+            if isinstance(item, MissingMessages) or (
+                isinstance(item, Filter) and item.topic not in ROW_TOPICS
+            ):
+                for record in self._repair.list_peer_answers(item, origin):
+                    is_header = isinstance(record, Message) and record.body is None
+                    if is_header or self._is_answer_needed(origin, record, now_us):
+                        self._records.offer_record(record, 1, now_us)
+
     def _note_stage(self, origin: FrameOrigin, report: TurnReport, now_us: int) -> None:
         sweep, route = self._builder.sweep, self._neighbours[origin.sender].route
         is_child = route is not None and route.parent == self._context.address and route.cost > 0
@@ -112,11 +177,12 @@ class LimitedGossip(Gossip):
         if origin.sender == sweep.parent:
             sweep.has_siblings = report.has_branches
         if self.relay and sweep.find_due_stage(origin.time_us, now_us) not in (None, sweep.sent):
-            self._trigger_turn()
+            is_next = abs(report.height - sweep.height) == 1
+            self._trigger_turn(Trigger.STAGE if is_next else Trigger.OTHER_STAGE)
 
-    def _trigger_turn(self) -> None:
+    def _trigger_turn(self, trigger: Trigger) -> None:
         self._slots.pop(Activity.TURN, None)
-        self._is_triggered = True
+        self._trigger = trigger
 
     def _is_answer_needed(self, origin: FrameOrigin, record: Record, now_us: int) -> bool:
         """Return whether the sender of a filter or request gets `record`, which it lacks."""
@@ -125,9 +191,11 @@ class LimitedGossip(Gossip):
         topics = {CELLS_TOPIC, *map_recipient_names(self._context.network, member)}
         if not topics.isdisjoint(list_topics(record)):
             return True
+        airtime_us = self.grid.airtimes_us[SlotKind.TURN] // 2  # Of a turn with the answer.
         return origin.is_turn and (
             self.relay is None
-            or self._budget.can_afford(0, Priority.ROUTINE, now_us)
+            or record.key in self._repeated_keys  # Its header was not enough.
+            or self._budget.can_afford(airtime_us, Priority.ROUTINE, now_us)
             or not self._directions.list_next_hops(record).isdisjoint((origin.sender, UNKNOWN_HOP))
         )
 
@@ -139,25 +207,43 @@ class LimitedGossip(Gossip):
         rival_count = sum((x in grid.initial_colours) == self._context.is_repeater for x in near)
         if not self._context.is_repeater:
             indexes = range(RADIO_TURN_INDEX * self._backbone.hears_repeater, LIMITED_TURN_COUNT)
-        elif not self._is_triggered or sweep.has_siblings or rival_count > CHAIN_NEIGHBOUR_COUNT:
+        elif sweep.has_siblings or not (
+            self._trigger is Trigger.STAGE
+            or (self._trigger is Trigger.CALL and rival_count <= CHAIN_NEIGHBOUR_COUNT)
+        ):
             indexes = range(RADIO_TURN_INDEX)
         else:
             index = (1 if self._heard_phase is Phase.UP else -1) * sweep.height % RADIO_TURN_INDEX
             indexes, rival_count = range(index, index + 1), 0
-        count = max(1 + rival_count * 3 // 2, 1 if self._is_triggered else 2 * len(indexes))
-        self._is_triggered, first = False, grid.count_slots(SlotKind.TURN, first_slot)
+        count = max(1 + rival_count * 3 // 2, 1 if self._trigger else 2 * len(indexes))
+        self._trigger, first = None, grid.count_slots(SlotKind.TURN, first_slot)
         turns = range(first, first + LIMITED_TURN_COUNT * count)
         own_turns = [each for each in turns if each % LIMITED_TURN_COUNT in indexes][:count]
         return grid.get_slot(SlotKind.TURN, self._context.rng.choice(own_turns))
 
     def _find_window(self, first_slot: int, now_us: int) -> int | None:
-        if self._needs_requests(now_us) or self._needs_sets(now_us):
+        if self._needs_requests(now_us) or self._needs_sets(now_us) or self._needs_route(now_us):
             return self.grid.find_slot(SlotKind.WINDOW, first_slot)
         return super()._find_window(first_slot, now_us)
 
     def _review_role(self, now_us: int) -> None:
+        relay = self.relay
         super()._review_role(now_us)
+        if self.relay is not None and self.relay is not relay:
+            self.relay.acknowledgements = FrameAcknowledgements(self._state.store, self._frame_log)
+        if not self._context.is_repeater and self._budget.can_afford(0, Priority.MAIL, now_us):
+            interval_us = FILTER_ROUNDS * self._framer.count_senders() * self.grid.round_us
+            self._builder.filters.note_spare_airtime(interval_us, now_us)
         self._peers.is_enabled = False  # A peer frame takes half of the bucket.
+
+    def _is_leaf(self, now_us: int) -> bool:
+        """The parent of a radio without a child may be another radio."""
+        backbone = self._backbone
+        return not (
+            self._context.is_repeater
+            or backbone.has_child(now_us)
+            or (backbone.is_root and not backbone.hears_repeater)
+        )
 
     def _has_calls(self) -> bool:
         """A call goes first in the next window or turn, so it needs no frames of its own."""
@@ -204,6 +290,8 @@ class LimitedGossip(Gossip):
         idle_laps = (now_us - self._control_us) / self.grid.turn_interval_us
         is_overdue = idle_laps >= OVERDUE_LAPS * (2 if self._state.unacknowledged else 1)
         priority = Priority.LOCAL if is_overdue else Priority.MAIL
+        if not is_overdue and (self._state.unacknowledged or now_us >= self._offers.due_us):
+            priority = Priority.ROUTINE  # Those wait for the airtime of a window.
         if is_due := 2 * idle_laps >= 1 and self._budget.can_afford(airtime_us, priority, now_us):
             self._control_us = now_us
         return is_due
@@ -214,11 +302,22 @@ class LimitedGossip(Gossip):
         return is_affordable and super()._claim_announcement(now_us)
 
     def _needs_sets(self, now_us: int) -> bool:
-        return self.relay is None and self._liveness.is_window_due(now_us)
+        return not self._context.is_repeater and self._liveness.is_window_due(now_us)
+
+    def _needs_route(self, now_us: int) -> bool:
+        """A radio that relays forwards nothing at once unless a child names it."""
+        route, (parent, named_us) = self._backbone.route, self._named_parent
+        return (
+            self.relay is None
+            and route is not None
+            and self._backbone.has_radio_parent()
+            and now_us
+            > named_us + SWEEP_PERIOD_US * (NAMING_PERIODS if route.parent == parent else 0.25)
+        )
 
     def _needs_requests(self, now_us: int) -> bool:
         return (
-            self.relay is None
+            not self._repair.is_relay
             and now_us >= self._request_us + self.grid.turn_interval_us
             and now_us >= min(self._builder.filters.due_us, self._repair.get_due_us(True))
         )
@@ -226,21 +325,28 @@ class LimitedGossip(Gossip):
     def _build_window(self, slot: int, now_us: int) -> OutgoingFrame | None:
         context, backbone = self._context, self._backbone
         # A root without a neighbour may be on another clock.
-        frame = self._framer.create_frame(slot, backbone.is_root and backbone.get_parent() is None)
+        has_clock = backbone.is_root and backbone.get_parent() is None
+        has_clock |= now_us > self._clock_us + CLOCK_INTERVAL_US
+        frame = self._framer.create_frame(slot, has_clock)
         body, allowance = frame.body, FrameAllowance(frame, self._budget, context.radio, now_us)
         if records := self._window.list_due_records(self.relay is not None, now_us):
             self._add_window_records(allowance, records)
         if not body.items and context.rng.random() > ACCESS_PROBABILITY:
             return None
         if self._needs_sets(now_us):
-            sets = self._liveness.build_sets(body, now_us)
+            sets = self._liveness.build_sets(body, True, now_us)
             if allowance.can_afford(sum(map(body.count_bits, sets)), Priority.EVIDENCE):
                 self._liveness.add_sets(body, sets, now_us)
+        if self._needs_route(now_us) and allowance.can_afford(0, Priority.EVIDENCE):
+            self._add_route(body, now_us)
         request_bits = FILTER_BITS * (1 + 2 * (now_us >= self._builder.filters.due_us))
         if self._needs_requests(now_us) and allowance.can_afford(request_bits, Priority.LOCAL):
             self._add_window_requests(allowance)
         if body.items:
-            self._window_us = now_us
+            if self.relay is None and backbone.has_radio_parent():  # The last one may be lost.
+                self._add_route(body, now_us)
+            self._window_us, self._clock_us = now_us, now_us if has_clock else self._clock_us
+            self._frame_log.note_frame(body.items)
             return frame
         if records or context.is_repeater or not self.uplink.find_window(slot, now_us):
             return None
@@ -252,24 +358,36 @@ class LimitedGossip(Gossip):
         body, now_us, backbone = allowance.frame.body, allowance.now_us, self._backbone
         calls = list(filter(is_pressing, records))
         attempt_count = min(map(self._window.count_attempts, calls or records))
-        priority, first = Priority.LOCAL, records
+        priority, first, max_bits = Priority.LOCAL, records, body.free_bits
         if (call := next(filter(self._is_new_call, calls), None)) or self._state.is_ended:
             priority, first = Priority.CALL, records[: records.index(call or records[0]) + 1]
+        elif not calls and self._window.is_awaited(records[0]):
+            max_bits = max(ANSWER_BITS, body.count_bits(create_update(self._state, records[0])))
         elif attempt_count and not calls and now_us < self._window_us + SWEEP_PERIOD_US:
             priority = Priority.MAIL
+        elif not calls and all(map(self._is_answer, records)):
+            priority = Priority.TRANSIT
         size_bits = 0
         for record in first:
-            if size_bits < body.free_bits:
+            if size_bits < max_bits:
                 size_bits += body.count_bits(create_update(self._state, record))
-        if not (self._state.is_ended or allowance.can_afford(size_bits, priority)):
+        if not (self._state.is_ended or allowance.can_afford(min(size_bits, max_bits), priority)):
             return
         slot_bits = body.free_bits
         allowance.limit_size(priority)
         self._window.add_due_records(body, records, slot_bits, now_us)
         needs_route = backbone.needs_advertisement(now_us) or backbone.has_one_way_parent()
-        route = backbone.get_advertisement(now_us) if attempt_count and needs_route else None
-        if route is not None and body.add_item(route):
-            backbone.note_advertisement(False, now_us)
+        if attempt_count and needs_route:
+            self._add_route(body, now_us)
+
+    def _add_route(self, body: FrameBody, now_us: int) -> None:
+        route = self._backbone.get_advertisement(now_us)
+        if route is not None and route not in body.items and body.add_item(route):
+            self._backbone.note_advertisement(False, now_us)
+            self._named_parent = (route.parent, now_us)
+
+    def _is_answer(self, record: Record) -> bool:
+        return record.key not in self._state.unacknowledged
 
     def _is_new_call(self, record: Record) -> bool:
         is_own = record.key in self._state.unacknowledged
@@ -282,8 +400,7 @@ class LimitedGossip(Gossip):
         self._repair.add_requests(body, 0, now_us)
         if now_us >= self._builder.filters.due_us:
             self._builder.filters.note_send(now_us)
-            for topic in (*self._state.directory.own_recipients, CELLS_TOPIC):
-                self._repair.add_sweep(body, 0, FILTER_RECORD_COUNT, topic)
+            add_own_filters(self._repair, self._state, body, self._context.rng)
         if len(body.items) > item_count or not item_count:
             self._request_us = now_us
 
@@ -296,12 +413,9 @@ class LimitedGossip(Gossip):
         if relays:  # Only a relay can echo.
             relay.repeat_own_records(now_us)
         self._directions.update_readers()
-        queue.directions = self._directions
-        queue.is_forwarding = (
-            self._context.is_repeater
-            or backbone.has_child(now_us)
-            or (backbone.is_root and not backbone.hears_repeater)
-        )
+        queue.directions, queue.awaited = self._directions, self._awaited
+        queue.is_forwarding = not self._is_leaf(now_us)
+        self._liveness.renewals.is_forwarding = queue.is_forwarding
         # A radio that would not forward a record leaves its acknowledgement to those that do.
         for record in () if queue.is_forwarding else relay.acknowledgements.list_records():
             if (record.recipient if isinstance(record, Receipt) else record.owner) not in relays:
@@ -310,4 +424,7 @@ class LimitedGossip(Gossip):
     def _build_turn(self, relay: Relay, slot: int, now_us: int) -> OutgoingFrame | None:
         assert isinstance(relay, LimitedRelay)
         self._update_peers(relay, now_us)
-        return self._builder.build_turn(relay, slot, now_us)
+        frame = self._builder.build_turn(relay, slot, now_us)
+        if frame is not None and self._state.unacknowledged:
+            self._frame_log.note_frame(frame.body.items)
+        return frame

@@ -1,21 +1,49 @@
 """When a limited node sends filters unprompted. Summaries would cost the relays' airtime."""
 
+import random
+
 from cellmesh.protocol.context import NEVER_US
+from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.sync.limited.sweep import SWEEP_PERIOD_US
+from cellmesh.protocol.sync.repair import Repair
+from cellmesh.protocol.wire.frame_codec import FrameBody
+from cellmesh.protocol.wire.frames import CELLS_TOPIC
 
 DELAY_US = SWEEP_PERIOD_US // 9  # Other relays' turns of the same sweep bring most records by then.
 ABSENCE_COUNT = 3  # After an absence. A filter or its answers may be lost, or a record hidden.
+MIN_INTERVAL_US = 3 * SWEEP_PERIOD_US // 2
+HEADER_BITS = 60  # Of a filter: its topic, bounds and size.
+RECORD_BITS = 5  # A filter then hides a tenth of the missing records.
+MIN_RECORD_COUNT = 8
+
+
+def add_own_filters(repair: Repair, state: NodeState, body: FrameBody, rng: random.Random) -> None:
+    """Add a filter of each own topic: of all its records, or else of the newest or of any range."""
+    count_records = repair.index.count_records
+    topics = sorted((*state.directory.own_recipients, CELLS_TOPIC), key=count_records)
+    for index, topic in enumerate(topics):
+        size_bits = body.free_bits // (len(topics) - index)
+        count = (size_bits - HEADER_BITS) // RECORD_BITS
+        reserved_bits = body.free_bits - size_bits if count >= MIN_RECORD_COUNT else 0
+        count = max(count, MIN_RECORD_COUNT)
+        is_random = count < count_records(topic) and rng.random() < 0.5
+        repair.add_sweep(body, reserved_bits, 0 if is_random else count, topic)
 
 
 class FilterTimer:
     def __init__(self) -> None:
-        self._remaining_count = 0
+        self._remaining_count = self._sent_us = 0
         self.due_us = NEVER_US
 
     def note_missed_turn(self, is_absence: bool, now_us: int) -> None:
         self._remaining_count = max(self._remaining_count, ABSENCE_COUNT if is_absence else 1)
         self.due_us = min(self.due_us, now_us + DELAY_US * (not is_absence))
 
+    def note_spare_airtime(self, interval_us: int, now_us: int) -> None:
+        """No node can tell that it lacks a sender's last messages, so filters also recur."""
+        if interval_us and now_us >= self._sent_us + max(interval_us, MIN_INTERVAL_US):
+            self.due_us = min(self.due_us, now_us)
+
     def note_send(self, now_us: int) -> None:
-        self._remaining_count -= 1
+        self._remaining_count, self._sent_us = max(0, self._remaining_count - 1), now_us
         self.due_us = now_us + 2 * SWEEP_PERIOD_US if self._remaining_count > 0 else NEVER_US

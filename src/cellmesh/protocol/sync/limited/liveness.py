@@ -4,6 +4,7 @@ Exact ages take 4 bits for each owner. So evidence is rounded down to the gather
 sweep or of the last, which all nodes round alike. Only an owner that missed those keeps its age.
 """
 
+from collections.abc import Iterator
 from functools import cached_property
 
 import numpy as np
@@ -16,7 +17,7 @@ from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, FrameOrigin, Livenes
 
 MAX_LOSS_STEPS = 1  # Of an owner that missed this sweep's gathering.
 EXACT_ALLOWANCE_BITS = 48  # Small meshes keep the exact ages.
-DEEP_EXACT_ALLOWANCE_BITS = 400  # Rounding takes up to 3 minutes of the margin to the timeout.
+MAX_EXACT_ALLOWANCE_BITS = 400  # Rounding takes up to 3 minutes of the margin to the timeout.
 
 
 def choose_sets(
@@ -44,14 +45,17 @@ class LimitedLiveness(Liveness):
     @cached_property
     def renewals(self) -> Renewals:
         grid, context = self._grid, self._context
-        return Renewals(grid.lap_us, context.rng, grid.repeaters, context.is_repeater)
+        return Renewals(
+            grid.lap_us, context.rng, grid.repeaters, context.is_repeater, context.address
+        )
 
     def note_sent_stage(self, stage: Stage) -> None:
         start_us = (stage.number - (stage.phase is Phase.UP)) * SWEEP_PERIOD_US
         self.renewals.swept_step = (start_us - GATHERING_US) // LIVENESS_STEP_US
 
-    def build_sets(self, body: FrameBody, now_us: int) -> list[LivenessSet]:
-        size_bits = DEEP_EXACT_ALLOWANCE_BITS if self.renewals.is_deep else EXACT_ALLOWANCE_BITS
+    def build_sets(self, body: FrameBody, has_airtime: bool, now_us: int) -> list[LivenessSet]:
+        is_exact = has_airtime or self.renewals.is_deep
+        size_bits = MAX_EXACT_ALLOWANCE_BITS if is_exact else EXACT_ALLOWANCE_BITS
         return choose_sets(body, self._compute_steps(now_us), size_bits)
 
     def add_sets(self, body: FrameBody, sets: list[LivenessSet], now_us: int) -> None:
@@ -69,15 +73,21 @@ class LimitedLiveness(Liveness):
         return any(self.renewals.is_retry_needed(each, steps, step) for each in relays)
 
     def is_window_due(self, now_us: int) -> bool:
-        return self.renewals.is_window_due(self._state.presence.heard_us, now_us)
+        return self.renewals.is_window_due(self._iterate_heard_us(), now_us)
 
     def note_sets(self, origin: FrameOrigin, sets: list[LivenessSet], now_us: int) -> None:
         """Take the merged sets of a frame. A radio vouches with those of one other owner."""
+        self.renewals.direct_steps[origin.sender] = origin.time_us // LIVENESS_STEP_US
         if any(not each.span.start and origin.sender in each.span for each in sets):
             known_steps = list_steps(sets)
             if origin.is_turn:
                 self.renewals.note_relay_steps(origin, known_steps)
             self.renewals.note_heard_steps(origin, known_steps, self._compute_steps(now_us), now_us)
+
+    def _iterate_heard_us(self) -> Iterator[int]:
+        for member in self._state.directory.list_members():
+            if member.address != self._context.address:
+                yield self._state.presence.heard_us[member.address]
 
     def _get_step(self, now_us: int) -> int:
         return (now_us + self._clock.offset_us) // LIVENESS_STEP_US

@@ -24,6 +24,7 @@ from cellmesh.protocol.core.records import (
     Record,
     is_end,
 )
+from cellmesh.protocol.sync.limited.awaited import AwaitedRecords
 from cellmesh.protocol.sync.limited.directions import UNKNOWN_HOP, Directions
 from cellmesh.protocol.sync.queue import GossipQueue, QueuedItem, sort_messages
 
@@ -33,6 +34,7 @@ OVERDUE_OWNER = -1  # All those count as one owner.
 ITEM_TIMEOUT_US = 2 * GONE_TIMEOUT_US  # Of one that is not needed, or whose peer is silent.
 MAX_SEND_COUNT = 4  # Without a request.
 CALL_SEND_COUNT = 2  # A radio that misses a turn learns of that only from the next.
+LEAF_DELAY_ROUNDS = 2  # For a call, in case the leaf is its only path. Any other relay is faster.
 BATCH_SIZE = 4  # Successive messages of one sender have shorter codes.
 PARALLEL_EXPOSURE = 1.5  # Among many relays, about two overheard sends replace this relay's.
 
@@ -71,6 +73,7 @@ def is_relay_cell(record: Record) -> bool:
 
 class LimitedQueue(GossipQueue):
     directions: Directions
+    awaited: AwaitedRecords
     is_forwarding = True  # Otherwise this radio has no child, and other relays reach its readers.
 
     @cached_property
@@ -103,7 +106,8 @@ class LimitedQueue(GossipQueue):
             index = (counts[stream] - 1) // (1 if stream[1] == OVERDUE_OWNER else BATCH_SIZE)
             is_first = item.is_urgent or is_end(item.record)
             served_us = self._served_us.get(stream, DISTANT_PAST_US)
-            return not is_first, not item.offset, stream[0], index, served_us
+            rank = (Rank.MESSAGE, -1) if self.is_awaited(item) else (stream[0], index)
+            return not is_first, not item.offset, *rank, served_us
 
         return sort_messages(sorted(items, key=compute_order))
 
@@ -125,6 +129,14 @@ class LimitedQueue(GossipQueue):
             for item in self._items.values()
             if item.is_repeat and item.queued_us < before_us and item.missing_exposure > 1
         ]
+
+    def is_awaited(self, item: QueuedItem) -> bool:
+        return item.demand > 0 and item.record.key in self.awaited
+
+    def note_answer(self, record: Record) -> None:
+        """Take a radio's send. A requester that has missed it asks again."""
+        if (item := self._items.get(record.key)) is not None and record.order >= item.record.order:
+            item.demand = 0
 
     def note_peer_loss(self, key: Key, peer: int) -> None:
         if (item := self._items.get(key)) is not None and peer in self.peers - item.holders:
@@ -149,7 +161,11 @@ class LimitedQueue(GossipQueue):
         if not item.is_pushed:
             return False
         if item.holders and not self.is_forwarding:
-            return not item.is_overheard and now_us > item.queued_us + self._retry_timeout_us // 2
+            is_first = item.is_urgent or is_end(item.record)
+            delay_us = (
+                LEAF_DELAY_ROUNDS * self._round_us if is_first else self._retry_timeout_us // 2
+            )
+            return not item.is_overheard and now_us > item.queued_us + delay_us
         if self.has_parallel_paths():
             return item.exposure < min(item.limit, PARALLEL_EXPOSURE)
         # An old record has a limit of 1. If it came from a relay, this relay's radios have it.

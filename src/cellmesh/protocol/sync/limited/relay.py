@@ -6,13 +6,12 @@ from itertools import takewhile
 from cellmesh.protocol.core.recipients import is_direct
 from cellmesh.protocol.core.records import Key, Message, Record
 from cellmesh.protocol.effects import Purpose
-from cellmesh.protocol.sync.acknowledgements import list_acknowledged_records
 from cellmesh.protocol.sync.limited.queue import LimitedQueue
 from cellmesh.protocol.sync.queue import QueuedItem
 from cellmesh.protocol.sync.relay import Relay, create_update, list_linked_headers
 from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS
 from cellmesh.protocol.wire.frame_codec import FrameBody
-from cellmesh.protocol.wire.frames import ROW_TOPICS, Acknowledgement, Update
+from cellmesh.protocol.wire.frames import ROW_TOPICS, Update
 
 HEADROOM_BITS = 280  # For the envelope, and the items before a record. A longer one is fragmented.
 SHARED_TOPIC_SHARE = 0.25  # Of the summaries without spare airtime. Those topics always differ.
@@ -32,8 +31,10 @@ class LimitedRelay(Relay):
     def count_item_bits(self, body: FrameBody, item: QueuedItem) -> int:
         return body.count_bits(self._create_update(body, item.record))
 
-    def add_records(self, body: FrameBody, items: list[QueuedItem], now_us: int) -> list[Key]:
-        """Return the keys of those that fit. None does if the first does not."""
+    def add_records(
+        self, body: FrameBody, items: list[QueuedItem], now_us: int, may_skip: bool = False
+    ) -> list[Key]:
+        """Return the keys of those that fit. Unless `may_skip`, the first has to fit."""
         keys: list[Key] = []
         blocked_owners = set()  # A later message would only make its readers request.
         for item in items:
@@ -43,23 +44,13 @@ class LimitedRelay(Relay):
             if self._add_record(body, item):
                 self.queue.note_sent_item(item, now_us)
                 keys.append(item.record.key)
-            elif not keys:  # Shorter records would take the airtime for which it waits.
+            elif not (
+                keys or may_skip
+            ):  # Shorter records would take the airtime for which it waits.
                 break
-            if is_message and (item.offset or keys[-1] != item.record.key):
+            if is_message and (item.offset or item.record.key not in keys[-1:]):
                 blocked_owners.add(item.record.owner)
         return keys
-
-    def add_acknowledgements(self, body: FrameBody) -> None:
-        """Those that do not fit stay pending, because their senders' retries cost more."""
-        records = self.acknowledgements.list_records()
-        self.acknowledgements.flush_items(body)
-        covered = {each.content for each in body.items if isinstance(each, Update)}
-        for item in body.items:
-            if isinstance(item, Acknowledgement):
-                covered.update(list_acknowledged_records(self._state.store, item, records))
-        for record in records:
-            if record not in covered:
-                self.acknowledgements.add_record(record, 1)
 
     def add_repair(self, body: FrameBody, has_spare_airtime: bool, now_us: int) -> None:
         repair, topics = self._repair, self._list_topics(now_us)

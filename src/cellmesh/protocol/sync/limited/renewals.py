@@ -12,7 +12,7 @@ In a deep mesh, a renewal takes minutes, and starts earlier.
 """
 
 import random
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -23,13 +23,17 @@ from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, FrameOrigin, LivenessSet
 
 SWEEP_HOP_COUNT = 16  # A sweep of so many hops replaces evidence before it has the next age.
+TIMEOUT_STEPS = GONE_TIMEOUT_US // LIVENESS_STEP_US
 RENEWAL_AGE_STEPS = 11
 DEEP_RENEWAL_AGE_STEPS = 10
 HOPS_PER_STEP = 3  # Of a renewal over weak links.
 RENEWAL_GAIN_STEPS = 4
 SWEEP_GAIN_STEPS = 3  # Less than a period.
 SWEEP_RETRY_AGE_STEPS = 6  # Such evidence would call for a renewal before the next sweep.
-MAX_RETRY_COUNT = 2
+MAX_RETRY_COUNT = 2  # Then about one in a step, until the peer's evidence has timed out.
+DIRECT_AGE_STEPS = 8  # Of a radio in range, in the sets of a relay.
+ANSWER_NODE_COUNT = 12  # With more nodes in range, the delay of an answer grows with their number.
+ANY_RELAY = -1  # In place of the address of a sender of stale sets.
 REQUEST_DELAY_US = 2 * LIVENESS_STEP_US  # After sets in a turn, which had all that its relay holds.
 MAX_DELAY_LAPS = 2  # Of an answer, or of a retry after the lap in which a peer sends its sets.
 
@@ -65,6 +69,7 @@ class Renewals:
         rng: random.Random,
         repeaters: Sequence[int] = (),
         is_repeater: bool = False,
+        address: int = 0,
     ) -> None:
         """The number of `repeaters` serves as an upper bound of the mesh's depth."""
         self.is_deep = len(repeaters) > SWEEP_HOP_COUNT
@@ -73,7 +78,8 @@ class Renewals:
         self.swept_step = 0  # The gathering step of the last sweep that has passed this relay.
         # A shallow mesh leaves new owners to the first sweeps, and has airtime for an early call.
         spare_steps = max(0, SWEEP_HOP_COUNT - len(repeaters)) // HOPS_PER_STEP
-        self._first_age_steps = self._age_steps - spare_steps * is_repeater
+        self._first_age_steps = self._age_steps - spare_steps
+        self._address = address
         self._rng = rng
         self._lap_us = lap_us
         self._sent_steps: Steps | None = None
@@ -82,6 +88,10 @@ class Renewals:
         self._retry_count = 0
         self._answers_us: dict[int, int] = {}  # By sender of stale sets: when to answer it.
         self._request_us = self._age_steps * LIVENESS_STEP_US  # None is sent before this.
+        self._is_repeater = is_repeater
+        self._turn_steps: Steps = np.full(MAX_NODE_COUNT, -1)  # Of the last, and answers to it.
+        self.direct_steps = np.full(MAX_NODE_COUNT, -1)  # By sender: of its last frame.
+        self.is_forwarding = True  # Otherwise other relays bring its readers their evidence.
         self.peers: set[int] = set()  # Repeaters. A radio seldom has the airtime to acknowledge.
 
     def is_due(self, steps: Steps, frame_step: int, now_us: int) -> bool:
@@ -91,10 +101,12 @@ class Renewals:
             or self._needs_renewal(steps, self._sent_steps, frame_step)
         ):
             return True
-        return now_us >= self._retry_us and any(
-            self._needs_renewal(steps, self._heard_steps[peer], frame_step)
-            for peer in self.peers & self._heard_steps.keys()
-        )
+        if now_us < self._retry_us:
+            return False
+        peer_steps = (self._heard_steps[each] for each in self.peers & self._heard_steps.keys())
+        if self._retry_count < MAX_RETRY_COUNT:
+            return any(self._needs_renewal(steps, each, frame_step) for each in peer_steps)
+        return any(self._is_expiring(steps, each, frame_step) for each in peer_steps)
 
     def has_news(self, steps: Steps, frame_step: int) -> bool:
         sent_steps = self._sent_steps
@@ -106,15 +118,13 @@ class Renewals:
             steps, known_steps, frame_step, SWEEP_RETRY_AGE_STEPS, SWEEP_GAIN_STEPS
         )
 
-    def is_window_due(self, heard_us: list[int], now_us: int) -> bool:
-        """Return whether a radio that does not relay has an answer or a request to send."""
+    def is_window_due(self, heard_us: Iterable[int], now_us: int) -> bool:
+        """Return whether a radio has an answer or a request to send. `heard_us` is of members."""
         if (is_answer_due := self._is_answer_due(now_us)) or now_us < self._request_us:
             return is_answer_due
         stale_us = now_us - self._age_steps * LIVENESS_STEP_US
         # The timeout of an owner without evidence starts at the boot.
-        return now_us < GONE_TIMEOUT_US or any(
-            now_us - GONE_TIMEOUT_US < each < stale_us for each in heard_us
-        )
+        return any(now_us - GONE_TIMEOUT_US < max(0, each) < stale_us for each in heard_us)
 
     def note_heard_steps(
         self, origin: FrameOrigin, known_steps: Steps, steps: Steps, now_us: int
@@ -124,11 +134,13 @@ class Renewals:
         # In a cold start, an answer for each new owner would take the first renewal's airtime.
         min_step = frame_step - min(now_us, GONE_TIMEOUT_US) // LIVENESS_STEP_US
         if _has_gain(steps, known_steps.clip(min=min_step), frame_step, self._age_steps):
-            self._answers_us.setdefault(origin.sender, now_us + self._draw_delay_us())
+            self._answers_us.setdefault(origin.sender, now_us + self._draw_answer_delay_us())
         else:
             self._answers_us.pop(origin.sender, None)
-        if origin.is_turn:
-            self._request_us = max(self._request_us, now_us + REQUEST_DELAY_US)
+        if not self._is_repeater:
+            self._plan_direct_answer(origin, known_steps, now_us)
+        delay_us = REQUEST_DELAY_US if origin.is_turn else LIVENESS_STEP_US
+        self._request_us = max(self._request_us, now_us + delay_us)
 
     def note_sent_steps(self, steps: Steps, frame_step: int, now_us: int) -> None:
         self._answers_us.clear()
@@ -137,10 +149,15 @@ class Renewals:
             self._sent_steps = np.full(MAX_NODE_COUNT, frame_step - self._first_age_steps)
         is_first = self._needs_renewal(steps, self._sent_steps, frame_step)
         self._retry_count = 0 if is_first else self._retry_count + 1
-        has_retry = self._retry_count < MAX_RETRY_COUNT
-        interval_us = self._lap_us + self._draw_delay_us()
-        self._retry_us = now_us + interval_us if has_retry else NEVER_US
+        interval_us = self._lap_us if self._retry_count < MAX_RETRY_COUNT else LIVENESS_STEP_US
+        self._retry_us = now_us + interval_us + self._draw_delay_us()
         np.maximum(self._sent_steps, steps, out=self._sent_steps)
+
+    def note_restart(self, origin: FrameOrigin) -> None:
+        """Take a relay's first turn of a boot. Its readers' evidence may be about to expire."""
+        step = origin.time_us // LIVENESS_STEP_US - self._age_steps
+        self._heard_steps[origin.sender] = np.full(MAX_NODE_COUNT, step)
+        self._retry_count = -1  # The next send is the answer.
 
     def note_relay_steps(self, origin: FrameOrigin, steps: Steps) -> None:
         # A relay counts an omitted owner from about its first sets.
@@ -148,14 +165,40 @@ class Renewals:
         old_steps = self._heard_steps.get(origin.sender, first_step)
         self._heard_steps[origin.sender] = np.where(steps < 0, old_steps, steps)
 
+    def _plan_direct_answer(self, origin: FrameOrigin, known_steps: Steps, now_us: int) -> None:
+        """A relay may not hear a radio that this one hears, so this answer comes earlier."""
+        if not origin.is_turn:  # Another radio may have answered.
+            known_steps = np.maximum(self._turn_steps, known_steps)
+        self._turn_steps, frame_step = known_steps, origin.time_us // LIVENESS_STEP_US
+        is_recent = self.direct_steps > frame_step - RENEWAL_GAIN_STEPS
+        steps = np.where(is_recent, self.direct_steps, -1)
+        if not _has_gain(steps, known_steps, frame_step, DIRECT_AGE_STEPS):
+            self._answers_us.pop(ANY_RELAY, None)
+        elif origin.is_turn:
+            self._answers_us.setdefault(ANY_RELAY, now_us + self._draw_answer_delay_us())
+
     def _needs_renewal(self, steps: Steps, known_steps: Steps, frame_step: int) -> bool:
         repeater_steps = np.where(self._is_tracked[: len(steps)], steps, -1)
+        is_renewed = self.is_forwarding | (np.arange(len(steps)) == self._address)
+        if not self.is_deep:  # The next sweep withdraws a gone report in time.
+            is_renewed &= known_steps[: len(steps)] > frame_step - TIMEOUT_STEPS
+        steps = np.where(is_renewed, steps, -1)
         return _has_gain(steps, known_steps, frame_step, self._age_steps) or _has_gain(
             repeater_steps, known_steps, self.swept_step, SWEEP_GAIN_STEPS, SWEEP_GAIN_STEPS
         )
 
+    def _is_expiring(self, steps: Steps, known_steps: Steps, frame_step: int) -> bool:
+        """Return whether `steps` renews evidence that is old, but has not timed out."""
+        is_live = known_steps[: len(steps)] > frame_step - TIMEOUT_STEPS
+        return _has_gain(np.where(is_live, steps, -1), known_steps, frame_step, self._age_steps)
+
     def _is_answer_due(self, now_us: int) -> bool:
         return any(each <= now_us for each in self._answers_us.values())
+
+    def _draw_answer_delay_us(self) -> int:
+        """The more nodes are in range, the more of them answer."""
+        node_count = int((self.direct_steps >= 0).sum())
+        return self._draw_delay_us() * max(ANSWER_NODE_COUNT, node_count) // ANSWER_NODE_COUNT
 
     def _draw_delay_us(self) -> int:
         """Nodes that react to one frame would otherwise collide in every attempt."""

@@ -50,6 +50,10 @@ class Sweep:
         return not self._children and self.parent is not None
 
     @property
+    def has_retried(self) -> bool:
+        return self._retry_count > 0
+
+    @property
     def has_branches(self) -> bool:
         return len(self._children) > 1
 

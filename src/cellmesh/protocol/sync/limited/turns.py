@@ -29,8 +29,8 @@ from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import Item, Phase, Route, Rows
 
+CLOCK_INTERVAL_US = SWEEP_PERIOD_US * 3 // 4  # A node without the clock or key needs such a frame.
 # In intervals between whole turns:
-CLOCK_LAPS = 4
 ROUTE_LAPS = 3
 OVERDUE_LAPS = 2  # Without a turn for so long, waiting records need only the lower balance.
 SHORT_SET_BITS = 50  # Any turn has such a set.
@@ -38,6 +38,8 @@ REQUEST_BITS = 60
 FILTER_RECORD_COUNT = 24
 FILTER_BITS = 200
 OVERDUE_ROW_BITS = 320
+MIN_MAIL_BITS = 256  # After the next time without mail, so much needs only the balance of evidence.
+MAX_MAIL_WAIT_US = SWEEP_PERIOD_US // 2
 
 
 @dataclass
@@ -59,6 +61,7 @@ class TurnBuilder:
     _clock_us: int = DISTANT_PAST_US
     _rows_us: int = DISTANT_PAST_US
     _route_us: int = DISTANT_PAST_US
+    _mail_us: int = 0  # Of the last turn that had mail, or left none.
     _parent: tuple[int | None, int] = (None, 0)  # The advertised one, and since when.
     _is_resigning: bool = False  # In the last turn.
 
@@ -74,10 +77,15 @@ class TurnBuilder:
         items = queue.list_waiting_items(now_us)
         # A second send that no loss calls for takes no airtime from waiting records.
         calls = list(filter(is_new_call, items or self._list_call_retries(relay, now_us)))
-        sets = self._liveness.build_sets(body, now_us)
+        sets = self._liveness.build_sets(
+            body, not items and allowance.can_afford(0, Priority.MAIL), now_us
+        )
         sets_bits = sum(map(body.count_bits, sets))
         needs_sets = is_routine or stage is not None or self._liveness.is_renewal_due(now_us)
-        is_due = needs_sets and allowance.can_afford(header_bits + sets_bits, Priority.EVIDENCE)
+        # All evidence beyond this repeater waits for its turn, which outweighs its own notice.
+        is_retry = stage == self.sweep.sent and not self._liveness.renewals.is_deep
+        priority = Priority.CALL if self._has_sweep and not is_retry else Priority.EVIDENCE
+        is_due = needs_sets and allowance.can_afford(header_bits + sets_bits, priority)
         if calls:  # Evidence takes the airtime for which it waits only if that is old.
             is_due &= now_us > self._turn_us + SWEEP_PERIOD_US
             call_bits = body.count_bits(header[0]) + relay.count_item_bits(body, calls[0])
@@ -89,16 +97,21 @@ class TurnBuilder:
                 queue.note_loss(key)
             self.sweep.note_sent_turn(stage, now_us)
             self._liveness.note_sent_stage(stage)
-        allowance.limit_size(Priority.CALL if calls else Priority.EVIDENCE)
+        allowance.limit_size(Priority.CALL if calls else priority)
         body.add_item(header[0])
         keys = relay.add_records(body, calls, now_us)
-        allowance.limit_size(Priority.EVIDENCE)
+        free_bits, size_bits = body.free_bits, body.writer.size_bits
+        allowance.limit_size(priority)
         items = queue.list_waiting_items(now_us)
         if needs_sets or sets_bits < SHORT_SET_BITS:
             self._liveness.add_sets(body, sets, now_us)
         for item in header[1:]:
             if body.add_item(item) and isinstance(item, Route):
                 self._note_sent_route(item, now_us)
+        if now_us > self._mail_us + 2 * MAX_MAIL_WAIT_US:  # Calls leave no balance for evidence.
+            body.free_bits = free_bits - (body.writer.size_bits - size_bits)
+        else:
+            allowance.limit_size(Priority.EVIDENCE)
         keys += self._fill_turn(
             relay, allowance, [x for x in items if x.record.key not in keys], slot
         )
@@ -114,27 +127,36 @@ class TurnBuilder:
         """Add `items`, repair and rows, each from the balance of its priority; return the keys."""
         body, now_us, queue = allowance.frame.body, allowance.now_us, relay.queue
         is_routine = allowance.can_afford(body.free_bits, Priority.ROUTINE)
-        allowance.limit_size(priority := self._get_mail_priority())
-        if now_us >= self.filters.due_us and body.free_bits > FILTER_BITS:
-            self._repair.add_sweep(body, body.free_bits - FILTER_BITS, FILTER_RECORD_COUNT)
-            self.filters.note_send(now_us)
-        if is_repair_first := self._context.rng.random() < REPAIR_FIRST_SHARE:
-            relay.add_repair(body, False, now_us)
         cells = [each for each in items if get_item_rank(each, now_us) is Rank.CELL]
         mail = [each for each in items if get_item_rank(each, now_us) is not Rank.CELL]
-        for item in self._list_call_retries(relay, now_us):
+        free_bits = body.free_bits
+        allowance.limit_size(priority := self._get_mail_priority())
+        is_starved = body.free_bits < MIN_MAIL_BITS and now_us > self._mail_us + MAX_MAIL_WAIT_US
+        if is_starved:
+            body.free_bits = min(free_bits, MIN_MAIL_BITS)
+        for item in () if is_starved else self._list_call_retries(relay, now_us):
             is_first = item.send_count == 1 and queue.peers - item.holders
             mail.insert(0 if is_first else len(mail), item)
+        keys = relay.add_records(body, list(filter(queue.is_awaited, mail)), now_us, is_starved)
+        mail = [each for each in mail if each.record.key not in keys]
+        self._repair.add_message_requests(body, max(0, body.free_bits - 2 * REQUEST_BITS), now_us)
+        is_filter_due = queue.is_forwarding and now_us >= self.filters.due_us
+        if is_filter_due and body.free_bits > FILTER_BITS + MIN_MAIL_BITS:
+            self._repair.add_sweep(body, body.free_bits - FILTER_BITS, FILTER_RECORD_COUNT)
+            self.filters.note_send(now_us)
+        if is_repair_first := not is_starved and self._context.rng.random() < REPAIR_FIRST_SHARE:
+            relay.add_repair(body, False, now_us)
         reserved_bits = relay.acknowledgements.count_bits(body)
-        if not mail or relay.count_item_bits(body, mail[0]) + reserved_bits > body.free_bits:
-            reserved_bits = 0
+        reserved_bits = min(reserved_bits, body.free_bits // 2)
         body.free_bits -= reserved_bits
-        keys = relay.add_records(body, mail, now_us)
+        keys += relay.add_records(body, mail, now_us, may_skip=is_starved)
         body.free_bits += reserved_bits
-        relay.add_acknowledgements(body)
-        self._repair.add_requests(body, 0, now_us, is_mail_only=True)
+        relay.acknowledgements.flush_items(body)
+        if not mail or any(not queue.is_urgent(each) for each in keys):
+            self._mail_us = now_us
         if mail and not keys:
             return keys
+        self._repair.add_requests(body, 0, now_us, is_mail_only=True)
         allowance.limit_size(Priority.CELL if priority is Priority.TRANSIT else priority)
         keys += relay.add_records(body, cells, now_us)
         if not queue.list_waiting_items(now_us):
@@ -212,12 +234,17 @@ class TurnBuilder:
         return stage if is_needed else None
 
     def _needs_clock(self, is_routine: bool, now_us: int) -> bool:
-        lap_count = 1 if is_routine else CLOCK_LAPS
+        interval_us = self._grid.turn_interval_us if is_routine else CLOCK_INTERVAL_US
         return (
             self._framer.has_lagging_neighbour
-            or now_us > self._clock_us + lap_count * self._grid.turn_interval_us
+            or now_us > self._clock_us + interval_us
             or not self._neighbours.list_relays(now_us)
+            or self._may_be_retry(now_us)
         )
+
+    def _may_be_retry(self, now_us: int) -> bool:
+        """A relay that has not followed the last stage may have restarted without the clock."""
+        return self.sweep.has_retried and bool(self.sweep.list_silent_relays())
 
     def _list_header_items(
         self, body: FrameBody, slot: int, stage: Stage | None, is_routine: bool, now_us: int

@@ -13,14 +13,14 @@ from cellmesh.protocol.core.records import (
     is_urgent,
 )
 from cellmesh.protocol.effects import Purpose
+from cellmesh.protocol.sync.limited.awaited import AwaitedRecords
 from cellmesh.protocol.sync.limited.queue import get_rank, is_relay_cell
 from cellmesh.protocol.sync.offers import Offers
 from cellmesh.protocol.sync.relay import create_update
 from cellmesh.protocol.sync.window import Window
 from cellmesh.protocol.wire.frame_codec import FrameBody
 
-CARRIER_DELAY_LAPS = 3  # Of the interval between turns. The owner has had three attempts by then.
-MAX_RETRY_LAPS = 2  # Of the same.
+MAX_RETRY_LAPS = 2  # Of the interval between turns.
 MAX_ATTEMPT_COUNT = 8  # The interval grows no further.
 MAX_JITTER = 1.5
 
@@ -40,22 +40,22 @@ class LimitedOffers(Offers):
     """An offer is sent once. The next filter that lacks its record renews it."""
 
     def note_overheard_record(self, record: Record, is_relay: bool, now_us: int) -> None:
-        is_early = is_end(record) or is_pressing(record)
-        delay_us = 0 if is_early else CARRIER_DELAY_LAPS * self._grid.turn_interval_us
-        if not is_relay:
-            self._add_record(record, delay_us + self._grid.spread_us, now_us)
+        """Any other record is repeated by its author, or offered to the filter that lacks it."""
+        if not is_relay and (is_end(record) or is_pressing(record)):
+            self._add_record(record, self._grid.spread_us, now_us)
 
     def note_repeated_record(self, record: Record, now_us: int) -> None:
         """Take another radio's send. Where echoes take minutes, all holders would join in."""
-        if offer := self._records.get(record.key):
+        if (offer := self._records.get(record.key)) and record.order >= offer[0].order:
             self.remove_record(record.key)
-            self.note_overheard_record(offer[0], False, now_us)
 
     def expire_records(self, now_us: int) -> None:
         """An offer may wait for airtime for longer than the usual timeout."""
 
 
 class LimitedWindow(Window):
+    awaited: AwaitedRecords
+
     @cached_property
     def _attempts(self) -> dict[Key, _Attempt]:
         return {}
@@ -72,6 +72,9 @@ class LimitedWindow(Window):
 
     def add_records(self, body: FrameBody, now_us: int) -> None:
         """Records need the balance of their priority, so only `add_due_records` adds them."""
+
+    def is_awaited(self, record: Record) -> bool:
+        return record.key in self.awaited and record in self._offers.list_records()
 
     def count_attempts(self, record: Record) -> int:
         attempt = self._attempts.get(record.key)
@@ -99,7 +102,11 @@ class LimitedWindow(Window):
             """A call follows its sender's unsent messages. Retries would starve it."""
             if is_pressing(record) or (isinstance(record, Message) and record.owner in owners):
                 return 0, record.key not in pending, self.count_attempts(record)
-            return 1, not self._offsets.get(record.key), get_rank(record)
+            if record.key in offers and record.key in self.awaited:
+                return (1,)
+            # Without an echo a relay may still hold it. Its request would make it an offer.
+            is_retry = record.key not in offers and self.count_attempts(record) > 0
+            return 2, not self._offsets.get(record.key), is_retry, get_rank(record)
 
         return sorted((each for each in records if not is_relay_cell(each)), key=compute_order)
 
