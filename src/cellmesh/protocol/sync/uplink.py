@@ -351,7 +351,8 @@ class Uplink:
     def _are_requests_stalled(self, now_us: int) -> bool:
         """Return whether extra frames have failed them, or have had no token or room for them."""
         repair = self._repair
-        if repair.unanswered_count >= MAX_UNANSWERED_COUNT and self._has_mail_requests(now_us):
+        has_failed = repair.unanswered_count >= MAX_UNANSWERED_COUNT
+        if (has_failed or self._needs_request_window()) and self._has_mail_requests(now_us):
             return True
         # Under load hundreds of radios wait, and each hears few of the others' windows.
         return (
@@ -360,11 +361,20 @@ class Uplink:
             and not (self._is_overloaded or self.reporter.are_turns_full())
         )
 
+    def _needs_request_window(self) -> bool:
+        """Return whether the parent is a radio, which hears several reports in each slot."""
+        backbone = self._backbone
+        return (
+            self._repair.absences.is_dense and backbone.has_radio_parent() and not backbone.is_relay
+        )
+
     def _has_admitted_requests(self, now_us: int) -> bool:
         """No request is answered before the parent relays, so its recruitment gets the tokens."""
         if now_us < self._repair.get_due_us() or self._backbone.has_idle_parent(now_us):
             return False
         is_mail = self._has_mail_requests(now_us)
+        if is_mail and self._needs_request_window() and self.window.are_windows_idle(now_us):
+            return False
         # A radio that hears only one congested relay would otherwise never request its mail.
         is_exempt = is_mail and not (self._is_overloaded or self.reporter.are_turns_full())
         return is_exempt or self.admission.is_admitted(is_mail)
