@@ -140,6 +140,8 @@ class FrameDispatcher:
             self._uplink.window.note_turn(neighbour.margin_db, now_us)
             if self._is_local_turn(sender):
                 self._uplink.voucher.note_neighbour(sender)
+            elif sender in self._grid.initial_colours:
+                self._uplink.voucher.note_repeater(sender)
             else:
                 self._uplink.voucher.note_relayed_evidence(sender, origin.time_us)
             self._uplink.admission.note_turn(Congestion in map(type, frame.items))
@@ -199,13 +201,13 @@ class FrameDispatcher:
     def _receive_liveness_set(self, item: LivenessSet, frame: Frame, now_us: int) -> None:
         uplink = self._uplink
         if not frame.origin.is_turn:  # A radio vouches for owners whose evidence no turn brings.
-            rows = uplink.voucher.receive_vouched_set(item)
+            rows = uplink.voucher.receive_vouched_set(item, now_us)
             if self.relay is not None:
                 self.relay.rows.note_rows(rows, (), 0, now_us)
         self._liveness.merge_set(item, now_us)
         if frame.origin.is_turn:
             if not (is_local := self._is_local_turn(frame.origin.sender)):
-                uplink.voucher.note_set(item)
+                uplink.voucher.note_set(item, frame.origin.sender, now_us)
             margin_db = self._neighbours[frame.origin.sender].margin_db
             uplink.reporter.note_set(item, is_local, margin_db, frame.origin.time_us)
 
@@ -258,7 +260,7 @@ class FrameDispatcher:
         state, (origin, exposure, demand, _) = self._state, reception
         if origin.is_turn:
             if not (is_local := self._is_local_turn(origin.sender)):
-                self._uplink.voucher.note_rows(rows)
+                self._uplink.voucher.note_rows(rows, origin.sender)
             self._uplink.reporter.note_relayed_rows(len(rows))
         else:
             self._uplink.note_rows(rows, frame.slot, now_us)

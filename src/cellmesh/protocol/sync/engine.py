@@ -9,6 +9,7 @@ from cellmesh.protocol.access.duty import AirtimeBudget
 from cellmesh.protocol.access.neighbours import Neighbours
 from cellmesh.protocol.access.slots import CLOCK_LEASE_ROUNDS, SlotKind, get_slot_grid
 from cellmesh.protocol.access.turns import MAX_SPARSE_COUNT, TurnScheduler
+from cellmesh.protocol.access.weak_windows import WeakWindows
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.records import SITE
@@ -16,6 +17,7 @@ from cellmesh.protocol.core.rows import Row
 from cellmesh.protocol.sync.announcements import KeyAnnouncer
 from cellmesh.protocol.sync.bulletins import BulletinUplink
 from cellmesh.protocol.sync.dispatch import ABSENCE_LAPS, FrameDispatcher
+from cellmesh.protocol.sync.evidence_requests import EvidenceRequests
 from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame, Framer, OutgoingFrame
 from cellmesh.protocol.sync.liveness import Liveness
@@ -25,6 +27,7 @@ from cellmesh.protocol.sync.peers import PeerRepair
 from cellmesh.protocol.sync.reception import RecordReceiver
 from cellmesh.protocol.sync.relay import Relay, create_update
 from cellmesh.protocol.sync.repair import Repair
+from cellmesh.protocol.sync.shutdown_notices import ShutdownNotices
 from cellmesh.protocol.sync.uplink import Uplink
 from cellmesh.protocol.sync.weak_readers import is_weak_reader
 from cellmesh.protocol.sync.window import BACKLOG_RECORD_COUNT, Window
@@ -53,6 +56,7 @@ class Activity(Enum):
     TURN = auto()
     BORROWED_TURN = auto()
     CALL = auto()  # Urgent records or bulletins, outside this node's own slots.
+    NOTICES = auto()  # Of shutdowns, in an idle turn.
     ADVERTISEMENT = auto()
     PEER_FRAME = auto()
     CLOCK_TURN = auto()  # An empty frame with the clock. It does not make its sender a relay.
@@ -87,12 +91,17 @@ class Gossip:
         self._peers = PeerRepair(context, grid, state, self._repair, evidence)
         self._bulletins = BulletinUplink(context, grid, state)
         self._borrower = TurnBorrower(context, grid)
+        self._weak_windows = WeakWindows(grid)
+        self._evidence_requests = EvidenceRequests(
+            context, grid, state.presence, self._liveness, self._weak_windows
+        )
         self._window = self.window_type(context, grid, state, self._fragmenter, self._offers)
         self.uplink = Uplink(
             context, grid, state, self._framer, self._backbone, self._repair, self._window
         )
+        self.notices = ShutdownNotices(context, grid, state, self._neighbours)
         self._records: RecordReceiver = RecordReceiver(
-            context, state, self._repair, self._fragmenter, self._offers, self.uplink
+            context, state, self._repair, self._fragmenter, self._offers, self.uplink, self.notices
         )
         self._dispatcher = FrameDispatcher(
             context,
@@ -154,6 +163,8 @@ class Gossip:
             slots[Activity.BORROWED_TURN] = grid.find_slot(SlotKind.TURN, first_slot)
         if self._has_calls() and Activity.CALL not in slots:
             slots[Activity.CALL] = self._find_call_slot(first_slot)
+        if Activity.NOTICES not in slots and self.notices.has_unspread_notices(now_us):
+            slots[Activity.NOTICES] = grid.find_slot(SlotKind.TURN, first_slot)
         # On another clock, a relay's turns may always collide with its neighbours' turns.
         needs_reports = (
             self.relay is None
@@ -216,6 +227,7 @@ class Gossip:
             self._records.spread_changes(now_us)
         elif frame.items or not origin.is_turn or sender in self.grid.initial_colours:
             self._peers.note_sender(sender, margin_db, now_us)
+            self._evidence_requests.note_frame(frame, now_us)
             if (
                 origin.is_turn
                 and not self._context.is_repeater
@@ -232,7 +244,9 @@ class Gossip:
         self._dispatcher.receive_items(frame, margin_db, now_us)
 
     def _find_window(self, first_slot: int, now_us: int) -> int | None:
-        return self.uplink.find_window(first_slot, now_us)
+        return self.uplink.find_window(first_slot, now_us) or self._evidence_requests.find_window(
+            first_slot, now_us
+        )
 
     def _find_turn(self, first_slot: int, now_us: int) -> int:
         return self._turns.find_turn(first_slot, now_us)
@@ -308,6 +322,10 @@ class Gossip:
             and (repair.absences.is_dense or self._window.are_turns_lost)
         )
         self._peers.is_enabled = repair.absences.is_dense and not repair.is_relay
+        margin_db = max(margins_db, default=0) - backbone.interference_db
+        self._weak_windows.update_class(None if backbone.is_relay else margin_db)
+        self._evidence_requests.review_evidence(repair.absences.is_dense, now_us)
+        self.uplink.reporter.is_weak = self._weak_windows.is_weak
         if not self._backbone.is_relay:
             self.relay, self._window.are_turns_lost = None, False
         elif self.relay is None:
@@ -317,7 +335,7 @@ class Gossip:
             repair.note_requester = relay.queue.note_requester
             self._turns.start_relaying()
             self._update_peers(relay, now_us)
-            for record in state.unacknowledged.values():
+            for record in (*state.unacknowledged.values(), *self.notices.list_ends(now_us)):
                 relay.push_record(record, now_us)
             for record in self._offers.list_records():
                 relay.offer_record(record, 1, now_us)
@@ -378,6 +396,8 @@ class Gossip:
             if grid.get_kind(slot) is SlotKind.REPORT:
                 slot_count = grid.find_slot(SlotKind.WINDOW, slot) - slot
             frame = self._build_call(slot, slot_count, now_us)
+        elif activity is Activity.NOTICES:
+            frame = self._build_notices(slot, now_us)
         elif activity is Activity.PEER_FRAME:
             window = grid.find_slot(SlotKind.WINDOW, slot)
             frame = self._framer.create_frame(slot, False, slot_count := window - slot + 1)
@@ -545,6 +565,14 @@ class Gossip:
                 added_keys.add(record.key)
         return frame if records[0].key in added_keys else None
 
+    def _build_notices(self, slot: int, now_us: int) -> OutgoingFrame | None:
+        """Among many repeaters, a turn that seems idle is one whose senders collide here."""
+        if slot == self._slots.get(Activity.TURN):
+            return None
+        is_idle = self._turns.is_turn_idle(slot) and not self._liveness.has_many_repeaters
+        frame = self._framer.create_frame(slot)
+        return frame if self.notices.fill_frame(frame.body, is_idle, now_us) else None
+
     def _is_window_reserved(self, slot: int, now_us: int) -> bool:
         """A shutdown notice cannot wait, and a relay's window extends a single path."""
         return self._window.calls.is_window_reserved(now_us) and not (
@@ -555,8 +583,15 @@ class Gossip:
 
     def _build_window(self, slot: int, now_us: int) -> OutgoingFrame | None:
         uplink, window, relay = self.uplink, self._window, self.relay
+        has_due_records = window.has_due_records(relay is not None, now_us)
+        if not has_due_records and self._evidence_requests.draw_access(slot, now_us):
+            request = self._framer.create_frame(slot)
+            self._evidence_requests.fill_window(request.body, now_us)
+            return request if request.body.items else None
+        is_expiring = uplink.reporter.is_expiring(now_us)
         if (
             uplink.find_window(slot, now_us)
+            and (has_due_records or self._weak_windows.allows_control_frame(slot, is_expiring))
             and window.draw_access(slot, relay is not None, now_us)
             and (frame := uplink.build_window(slot, now_us))
         ):
