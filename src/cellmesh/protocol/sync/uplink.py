@@ -22,7 +22,6 @@ from cellmesh.protocol.sync.window import Window
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     LIVENESS_STEP_US,
-    Item,
     Reservation,
     Route,
     Rows,
@@ -80,7 +79,6 @@ class Uplink:
         self._evidence_window_us = 0  # When old evidence of this owner last called for a window.
         self._needs_window = False  # For a row or a route that does not fit into a report slot.
         self._needs_route = False  # In that window, so that a neighbour can offer a better one.
-        self._is_reservation_first = False  # In the next shutdown notice.
 
     def find_report_slot(self, first_slot: int) -> int:
         member_count = self._state.directory.count_members()
@@ -351,7 +349,8 @@ class Uplink:
     def _are_requests_stalled(self, now_us: int) -> bool:
         """Return whether extra frames have failed them, or have had no token or room for them."""
         repair = self._repair
-        if repair.unanswered_count >= MAX_UNANSWERED_COUNT and self._has_mail_requests(now_us):
+        has_failed = repair.unanswered_count >= MAX_UNANSWERED_COUNT
+        if (has_failed or self._needs_request_window()) and self._has_mail_requests(now_us):
             return True
         # Under load hundreds of radios wait, and each hears few of the others' windows.
         return (
@@ -360,11 +359,20 @@ class Uplink:
             and not (self._is_overloaded or self.reporter.are_turns_full())
         )
 
+    def _needs_request_window(self) -> bool:
+        """Return whether the parent is a radio, which hears several reports in each slot."""
+        backbone = self._backbone
+        return (
+            self._repair.absences.is_dense and backbone.has_radio_parent() and not backbone.is_relay
+        )
+
     def _has_admitted_requests(self, now_us: int) -> bool:
         """No request is answered before the parent relays, so its recruitment gets the tokens."""
         if now_us < self._repair.get_due_us() or self._backbone.has_idle_parent(now_us):
             return False
         is_mail = self._has_mail_requests(now_us)
+        if is_mail and self._needs_request_window() and self.window.are_windows_idle(now_us):
+            return False
         # A radio that hears only one congested relay would otherwise never request its mail.
         is_exempt = is_mail and not (self._is_overloaded or self.reporter.are_turns_full())
         return is_exempt or self.admission.is_admitted(is_mail)
@@ -389,13 +397,9 @@ class Uplink:
         body, update = frame.body, create_update(self._state, end)
         has_room = body.count_bits(update) <= body.free_bits
         self._retry_us = now_us + SPREAD_ROUNDS * self._grid.round_us if has_room else NEVER_US
-        items: list[Item] = [update]
+        body.add_item(update)
         if len(self._state.unacknowledged) > 1 or not has_room:  # Those need a window in time.
-            # An end may leave no room for a reservation, so the two alternate as the first item.
-            items.insert(not self._is_reservation_first, Reservation(self._context.address))
-            self._is_reservation_first ^= True
-        for item in items:
-            body.add_item(item)
+            body.add_item(Reservation(self._context.address))
         return frame
 
     def _is_unanswered(self, slot: int, now_us: int) -> bool:
