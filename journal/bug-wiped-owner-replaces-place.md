@@ -19,10 +19,21 @@
 The cell now also has the stamp of the version that replaced it, the earliest that any reader knows, and the owner moves only what its present disk has replaced.
 That lets readers keep deleted places too, which the same tester needed: a new place that was deleted before it left erased the old one. So a lost disk now spreads up to 16 deleted places.
 
-**Still open.** If the owner never hears any other record of its lost disk, no node writes `LOSS`, and the place stays on the readers' disks unlisted
-(`test_place_of_a_wiped_owner_does_not_replace_an_unseen_one` without a status). It is also lost if all 16 cells are in use, or if the new disk creates, deletes and again creates a place in that cell before it hears anything
-(7 of 1,350 random histories): readers and the owner keep one replaced version for each cell.
-A deleted place can return if only a reader that missed the deletion is left, and until another reader's word arrives. A new reader shows a moved place as current.
+If the place was the lost disk's only record, no node wrote `LOSS`, and it stayed on the readers' disks unlisted. A reader now publishes it at once if another place has replaced it and the owner has booted, or returned, since its write.
+That spreads one needless record when a reader has missed both a deletion and such a boot (`test_place_of_a_wiped_owner_does_not_replace_an_unseen_one` without a status).
+
+**Still open.** Readers and the owner keep one replaced version for each cell.
+
+| Case | Test |
+|---|---|
+| The place is lost if the new disk creates, deletes and again creates a place in its cell before it hears anything (7 of 1,350 random histories), or if all 16 cells are in use | `test_unseen_places_outlast_the_deletion_of_a_new_one` |
+| A deleted place returns if a reader that missed the deletion reports first (seeds 330092, 1002981 and 1004785 with `--fire-day`, the last two with `--season`). Another reader's report deletes it again, unless that one has since seen the new place deleted. A new reader shows it as current | `test_deleted_place_stays_deleted_after_the_deletion_of_a_new_one` |
+
+| Option | Why not built |
+|---|---|
+| Two replaced versions for each cell | It moves the limit by one reuse, and doubles what each lost disk spreads |
+| One record for each replaced place, by its id | Each lost disk would spread every place that its owner ever deleted, since no reader knows which versions are of the new disk |
+| The owner waits for other readers' reports | A hazard is then missing for that long, and the reader that knows better may be away |
 
 ## After a rollback
 

@@ -46,10 +46,7 @@ def assert_places(expected, owner, *readers):
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-@pytest.mark.parametrize(
-    "has_status",
-    [True, pytest.param(False, marks=expect_miss("journal/bug-wiped-owner-replaces-place.md"))],
-)
+@pytest.mark.parametrize("has_status", [True, False])
 def test_place_of_a_wiped_owner_does_not_replace_an_unseen_one(ana, ben, has_status, is_restarted):
     """Without any other record of the lost disk, no node learns of the loss."""
     if has_status:
@@ -59,10 +56,7 @@ def test_place_of_a_wiped_owner_does_not_replace_an_unseen_one(ana, ben, has_sta
     if is_restarted:
         ana.restart()
         ben.restart()
-    exchange_records(ana, ben)
-    places = list_places(ben.view_owner(ana))
-    assert HELISPOT in places
-    check_limit([2 - len(places)], 0, 1)
+    assert_places([HAZARD, HELISPOT], ana, ben)
     assert_places([HAZARD, HELISPOT], ana.restart(), ben)
 
 
@@ -150,6 +144,20 @@ def test_place_whose_deletion_no_reader_saw_stays_deleted(
     exchange_records(ana, cho if has_stale_holder else ben)
     assert (HAZARD in list_places(ana.view_owner(ana))) == has_stale_holder
     assert_places([HELISPOT], ana, ben, cho)
+
+
+@expect_miss("journal/bug-wiped-owner-replaces-place.md")
+def test_deleted_place_stays_deleted_after_the_deletion_of_a_new_one(ana, ben, cho):
+    """One reader has missed the first deletion, and the other's report is of the second."""
+    ana.write_status("on scene")
+    write_place(ana, 0, HAZARD, ben, cho)
+    write_place(ana, 0, None, cho)
+    write_place(ana.wipe(), 0, HELISPOT, ben, cho)
+    write_place(ana, 0, None, cho)
+    exchange_records(ana, ben)
+    exchange_records(ana, cho, ben)
+    assert (places := list_places(ben.view_owner(ana))) in ([], [HAZARD])
+    check_limit([len(places)], 0, 1)
 
 
 def test_deletion_of_a_place_that_never_left_erases_no_unseen_one(ana, ben):

@@ -2,8 +2,9 @@
 
 An owner that has lost a disk may write a new place into a cell that only seems free. A reader
 cannot tell that from a deletion which it has missed, so it keeps the replaced version to itself. It
-publishes that, as a cell of `DISPLACED_KINDS`, once the owner's loss cell covers it. The owner then
-moves it to a free cell, if its present disk has replaced it and has never held it.
+publishes that, as a cell of `DISPLACED_KINDS`, once the owner's loss cell covers it, or at once if
+another place has replaced it after the owner's reboot. The owner then moves it to a free cell, if
+its present disk has replaced it and has never held it.
 """
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
@@ -29,10 +30,12 @@ class DisplacedPlaces:
             cell = Cell(*freeze_value(fields))
             self._cells.setdefault(cell.owner, {})[cell.kind] = cell
 
-    def note_replacement(self, old: Cell, new: Cell) -> None:
+    def note_replacement(self, old: Cell, new: Cell, has_rebooted: bool) -> None:
         """Take two successive held versions of another owner's place cell.
 
         A deletion may follow a place that this node never got. It leaves a kept place alone.
+        `has_rebooted` is whether the owner may have booted since it wrote `old`. If that is the
+        only record of its lost disk, it writes no loss cell.
         """
         kind = DISPLACED_KINDS[PLACE_KINDS.index(old.kind)]
         kept = self._cells.get(old.owner, {}).get(kind)
@@ -42,6 +45,8 @@ class DisplacedPlaces:
             cell = Cell(old.owner, kind, old.stamp, (old.value, new.stamp))
             self._cells.setdefault(cell.owner, {})[kind] = cell
             self._context.store_record(f"{DISPLACED_KEY_PREFIX}{cell.owner}/{kind}", cell)
+            if has_rebooted and DELETED_PLACE not in (old.value, new.value):
+                self._publish_cell(cell)
             self.publish_cells(cell.owner)
 
     def publish_cells(self, owner: int) -> None:
@@ -50,6 +55,10 @@ class DisplacedPlaces:
         for cell in self._cells.get(owner, {}).values():
             held = store.cells[cell.kind][owner]
             may_be_lost = cell.value[0] != DELETED_PLACE and loss and cell.stamp <= loss.stamp
-            if (held or may_be_lost) and is_newer_cell(cell, held):
-                store.set_cell(cell, DISTANT_PAST_US)
-                store.store_cell(cell)
+            if held or may_be_lost:
+                self._publish_cell(cell)
+
+    def _publish_cell(self, cell: Cell) -> None:
+        if is_newer_cell(cell, self._store.cells[cell.kind][cell.owner]):
+            self._store.set_cell(cell, DISTANT_PAST_US)
+            self._store.store_cell(cell)

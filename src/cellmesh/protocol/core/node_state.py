@@ -471,9 +471,10 @@ class NodeState:
         elif owner == self._context.address and kind != FORK and kind not in DISPLACED_KINDS:
             self._merge_own_cell(cell, now_us)
         elif kind in CLIENT_KINDS or kind == END:
-            old = self.store.cells[kind][owner]
+            old, written_us = self.store.cells[kind][owner], self.store.written_us[kind][owner]
             if self.presence.merge_cell(cell, created_us, now_us) and old and kind in PLACE_KINDS:
-                self._displaced_places.note_replacement(old, cell)
+                has_rebooted = self.presence.returned_us.get(owner, 0) > written_us
+                self._displaced_places.note_replacement(old, cell, has_rebooted)
         elif is_newer_cell(cell, self.store.cells[kind][owner]):
             self.store.set_cell(cell, created_us)
             self.store.store_cell(cell)
