@@ -5,7 +5,9 @@ from itertools import pairwise
 
 from cellmesh.protocol.access.contention import WindowBackoff
 from cellmesh.protocol.access.slots import SlotKind
+from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.sync.queue import GossipQueue
+from cellmesh.protocol.sync.reporter import Reporter
 from cellmesh.protocol.values import RING_SIZE
 from cellmesh.protocol.wire.frames import ALL_TOPIC, Filter
 from tests.field_faults.test_key_changes import start_linked_mesh
@@ -100,3 +102,16 @@ def test_radios_that_hear_each_others_reservations_share_the_window(ana):
     assert 15 * backoff.get_probability(slot, False) < 2
     assert backoff.get_probability(slot, True) == 1  # A new message does not wait.
     assert backoff.get_probability(grid.get_slot(SlotKind.WINDOW, 110), False) == 1
+
+
+def test_owner_retries_a_report_of_which_only_heartbeats_are_echoed(ana):
+    reporter = Reporter(ana.context, ana.grid, ana.state)
+    ana.write_position(45.1)
+    for form in (Form.FULL, Form.HEARTBEAT, Form.HEARTBEAT, Form.HEARTBEAT):
+        assert not reporter.lacks_proof(ana.now_us)
+        ana.timeline.advance(30)
+        reporter.note_echo(ana.state.get_row(ana.address, form, ana.now_us))
+    assert not reporter.lacks_proof(ana.now_us)  # The turns had no room.
+    reporter.note_relayed_rows(10)
+    assert reporter.lacks_proof(ana.now_us)
+    assert reporter.choose_row(ana.now_us).form is not Form.HEARTBEAT

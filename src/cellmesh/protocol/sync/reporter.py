@@ -38,6 +38,7 @@ class Reporter:
         interval_us = HEARTBEAT_CYCLES * grid.cycle_us
         self._heartbeat_tick_count = round(interval_us / TICK_US + 0.5)
         self._echoed_tick = -1
+        self._proven_tick = -1  # Of the last echo with cells.
         self._sent_ticks: deque[int] = deque(maxlen=GONE_TIMEOUT_US // TICK_US)
         self.best_margin_db = 0.0  # Of the repeaters.
         self.is_weak = False  # Its reports are lost in a cold start too. See `WeakWindows`.
@@ -91,7 +92,7 @@ class Reporter:
             return row
         # An unchanged fix still lets a reader that has just booted show the position.
         is_due = row.tick >= self._echoed_tick + self._heartbeat_tick_count
-        is_due |= row.position != self._echoed_position
+        is_due |= row.position != self._echoed_position or self.lacks_proof(now_us)
         return state.get_row(self._address, Form.FIX, now_us) if is_due else None
 
     def count_unheard_cycles(self, now_us: int) -> float:
@@ -130,6 +131,17 @@ class Reporter:
             or row.position not in (None, self._echoed_position)
             or self._partial_echo_count >= MAX_UNECHOED_COUNT
         )
+
+    def lacks_proof(self, now_us: int) -> bool:
+        """Return whether the echoes of two reports were only the successors' heartbeats.
+
+        A reader that has booted meanwhile can show no cell of this owner.
+        """
+        if self.has_many_repeaters or self._grid.are_turns_limited or self._proven_tick < 0:
+            return False
+        tick = self._state.get_row(self._address, Form.HEARTBEAT, now_us).tick
+        is_overdue = tick > self._proven_tick + 2 * self._heartbeat_tick_count
+        return is_overdue and self._have_turns_had_room(now_us)
 
     def needs_window(self, now_us: int) -> bool:
         """Return whether cells lack an echo that no later report is likely to get them."""
@@ -186,6 +198,8 @@ class Reporter:
     def note_echo(self, row: Row, is_local: bool = False) -> None:
         self.note_evidence(row.tick, is_local)
         sent = self.unechoed_row
+        if row.form:
+            self._proven_tick = max(self._proven_tick, row.tick)
         # A repeat of an earlier row is no echo of the last report.
         if row.form and (sent is None or row.tick >= sent.tick - (row.form is Form.FIX)):
             self._relayed_row_count = 0

@@ -404,7 +404,8 @@ class Uplink:
 
     def _is_unanswered(self, slot: int, now_us: int) -> bool:
         """While messages congest the mesh, turns have no room for the echo of most rows."""
-        needs_retry = self.reporter.needs_retry() and not self.window.backoff.is_congested(slot)
+        needs_retry = self.reporter.needs_retry() or self.reporter.lacks_proof(now_us)
+        needs_retry &= not self.window.backoff.is_congested(slot)
         is_omitted = self.reporter.unechoed_row is not None and self.reporter.is_omitted(now_us)
         return needs_retry or is_omitted or self._has_receipts()
 
