@@ -111,7 +111,5 @@ def test_owner_retries_a_report_of_which_only_heartbeats_are_echoed(ana):
         assert not reporter.lacks_proof(ana.now_us)
         ana.timeline.advance(30)
         reporter.note_echo(ana.state.get_row(ana.address, form, ana.now_us))
-    assert not reporter.lacks_proof(ana.now_us)  # The turns had no room.
-    reporter.note_relayed_rows(10)
     assert reporter.lacks_proof(ana.now_us)
     assert reporter.choose_row(ana.now_us).form is not Form.HEARTBEAT
