@@ -402,8 +402,11 @@ class Repair:
 
     def _continue_pass(self, body: FrameBody, reserved_bits: int) -> None:
         limit = find_settled_bound(ALL_TOPIC, body, self._grid)
-        size_bits = min(body.free_bits - reserved_bits - FILTER_HEADER_BITS, MAX_FILTER_SIZE_BITS)
-        record_count = max(SWEEP_RECORD_COUNT // 2, size_bits // SWEEP_BITS_PER_RECORD)
+        size_bits = body.free_bits - reserved_bits - FILTER_HEADER_BITS
+        max_count = SWEEP_RECORD_COUNT * (2 if self.cursor.due_pass_count else 1)
+        record_count = min(
+            max(SWEEP_RECORD_COUNT // 2, size_bits // SWEEP_BITS_PER_RECORD), max_count
+        )
         start, end = self.cursor.choose_range(limit, record_count)
         entries = self.index.list_entries(ALL_TOPIC, start, end)
         if self._add_filter(body, Filter(ALL_TOPIC, start, end, 0, 0), entries, reserved_bits):
