@@ -349,8 +349,7 @@ class Uplink:
     def _are_requests_stalled(self, now_us: int) -> bool:
         """Return whether extra frames have failed them, or have had no token or room for them."""
         repair = self._repair
-        has_failed = repair.unanswered_count >= MAX_UNANSWERED_COUNT
-        if (has_failed or self._needs_request_window()) and self._has_mail_requests(now_us):
+        if self._needs_request_window() and self._has_mail_requests(now_us):
             return True
         # Under load hundreds of radios wait, and each hears few of the others' windows.
         return (
@@ -360,10 +359,11 @@ class Uplink:
         )
 
     def _needs_request_window(self) -> bool:
-        """Return whether the parent is a radio, which hears several reports in each slot."""
-        backbone = self._backbone
-        return (
-            self._repair.absences.is_dense and backbone.has_radio_parent() and not backbone.is_relay
+        """Return whether extra frames have failed, or would: a radio captures few among many."""
+        repair, backbone = self._repair, self._backbone
+        return not backbone.is_relay and (
+            repair.unanswered_count >= MAX_UNANSWERED_COUNT
+            or (repair.absences.is_dense and backbone.has_radio_parent())
         )
 
     def _has_admitted_requests(self, now_us: int) -> bool:
@@ -372,7 +372,7 @@ class Uplink:
             return False
         is_mail = self._has_mail_requests(now_us)
         if is_mail and self._needs_request_window() and self.window.are_windows_idle(now_us):
-            return False
+            return False  # The request would no longer be due when the window is free.
         # A radio that hears only one congested relay would otherwise never request its mail.
         is_exempt = is_mail and not (self._is_overloaded or self.reporter.are_turns_full())
         return is_exempt or self.admission.is_admitted(is_mail)
