@@ -156,7 +156,8 @@ def test_deleted_place_stays_deleted_after_the_deletion_of_a_new_one(ana, ben, c
     write_place(ana, 0, None, cho)
     exchange_records(ana, ben)
     exchange_records(ana, cho, ben)
-    assert (places := list_places(ben.view_owner(ana))) in ([], [HAZARD])
+    places = list_places(ben.view_owner(ana))
+    assert places in ([], [HAZARD])
     check_limit([len(places)], 0, 1)
 
 
