@@ -115,6 +115,17 @@ def test_request_of_a_session_gets_no_message_of_a_sibling_branch(ana, ben, cho)
     assert list_answers(ben, cho, ana) == missing
 
 
+def test_request_of_a_session_gets_no_message_that_both_branches_share(ana, ben):
+    """The restored sender lacks the sibling, so it cannot see that the reader has those."""
+    common = [ana.send_message("#all", "common") for _ in range(3)]
+    snapshot = ana.take_snapshot()
+    siblings = [ana.send_message("#all", "sibling") for _ in range(3)]
+    ana.restart(snapshot)
+    *missing, blocked = (ana.send_message("#all", text) for text in "abc")
+    ben.merge_records(*common, *siblings, blocked)
+    assert list_answers(ben, ana, ana) == missing
+
+
 def test_wiped_owner_shows_no_earlier_status_before_the_later_one_returns(ana):
     earlier, later = (write_version(ana, STATUS, index) for index in range(2))
     ana.wipe().merge_records(earlier)

@@ -30,14 +30,10 @@ class MissingMessages(NamedTuple):
         return link[1] in self.numbers and self.session_id in (None, link[0])
 
     def select_messages(self, ring: Mapping[Link, Message]) -> list[Message]:
-        """Return the requested messages of `ring`, lowest first.
-
-        The requester cannot know where a named session starts, so its lower numbers are those of
-        the sessions that it continues.
-        """
+        """Return the requested messages of `ring`, lowest first."""
         named = [each for each in ring.values() if each.session_id == self.session_id]
         first = min(named, key=lambda each: each.number, default=None)
-        if first is not None and _has_sibling(ring, (first.session_id, self.numbers[-1]), first):
+        if first is not None and not self._includes_earlier_sessions(ring, first):
             first = None
         selected = (
             each
@@ -52,6 +48,18 @@ class MissingMessages(NamedTuple):
             )
         )
         return sorted(selected, key=lambda each: each.rank)
+
+    def _includes_earlier_sessions(self, ring: Mapping[Link, Message], first: Message) -> bool:
+        """The requester cannot know where the session of `first`, the lowest held one, starts.
+
+        It may have the lower numbers already, and as answers they would go first each time. So it
+        gets them only if its request starts just above one, or if `first` does not link to them.
+        """
+        if _has_sibling(ring, (first.session_id, self.numbers[-1]), first):
+            return False
+        is_session_start = not first.skip_count and first.session_id not in dict(first.links)
+        previous_link = (first.session_id, self.numbers[0] - 1)
+        return not is_session_start or _has_sibling(ring, previous_link, first)
 
 
 def _has_sibling(ring: Mapping[Link, Message], link: Link, member: Message) -> bool:
