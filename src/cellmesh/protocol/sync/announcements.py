@@ -1,14 +1,12 @@
-"""How a node that has missed a revocation gets the network key.
+"""How two nodes with different revocations come to one network key.
 
-Its refused frames, or its request, prompt an announcement: the revocations in force, under a key
-that every radio has. That gives its receiver no clock, evidence or other record. So the receiver
-may be on another clock, on which each of this node's turns meets one of its own. Answers are
-therefore also sent at the time of its windows. A revoked radio can prompt announcements at will,
-and in any name, so their rate is bounded. See journal/key-announcements.md.
+A node announces each revocation in force that the sender of a refused frame is not known to hold,
+until that sender is heard with it. Announcements are under a key that every radio has, and give
+their receiver no clock, evidence or other record. A revoked radio can prompt them at will, and in
+any name, so their rate is bounded. See journal/key-announcements.md.
 """
 
-import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, SYNC_DURATION_US, NodeContext
@@ -16,69 +14,54 @@ from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.records import REVOCATION, Cell
 from cellmesh.protocol.effects import Purpose
+from cellmesh.protocol.sync.bulletins import list_offsets
 from cellmesh.protocol.sync.fragments import Fragmenter, get_short_fingerprint
-from cellmesh.protocol.sync.frame_keys import open_with_keys
-from cellmesh.protocol.sync.framing import PAST_SLOT_COUNT, Framer, OutgoingFrame
+from cellmesh.protocol.sync.framing import Framer, OutgoingFrame
+from cellmesh.protocol.sync.key_answers import (
+    BURST_TURN_COUNT,
+    LAPS_PER_TURN,
+    AnnouncementBudget,
+    draw_delay_us,
+    draw_start_us,
+    get_long_size_bytes,
+)
+from cellmesh.protocol.sync.key_holders import KeyHolders
+from cellmesh.protocol.sync.key_queries import QUERY_FRAME_SIZE_BYTES, KeyQueries
 from cellmesh.protocol.sync.key_requests import KeyRequester
-from cellmesh.protocol.sync.offers import DOUBLING_ROUNDS
 from cellmesh.protocol.wire.envelope import (
     Header,
     count_overhead_bytes,
     has_clock_header,
     open_frame,
-    read_clock_slot,
+    read_sender,
 )
 from cellmesh.protocol.wire.frame_codec import FrameBody, decode_items
-from cellmesh.protocol.wire.frames import CallMarker, Fragment, Update
+from cellmesh.protocol.wire.frames import Acknowledgement, CallMarker, Fragment, Update
+from cellmesh.protocol.wire.key_query_codec import (
+    QUERY_SIZE_BYTES,
+    KeyQuery,
+    compute_check,
+    decode_query,
+)
 
 ANSWERING_RELAY_COUNT = 2  # About so many of the relays in range answer one refused frame.
-LAPS_PER_TURN = 8  # Over time, announcements take the airtime of one turn in so many laps,
-BURST_TURN_COUNT = 18  # after that of so many at once.
-MEMBER_RATE_FACTOR = 4  # Of that rate, for a gone timeout after a member is heard with an old key.
-ANSWER_RESERVE_TURNS = 6  # The announcements in turns leave so much of that to the answers.
+MEMBER_RATE_FACTOR = 8  # Of the budgets' rate, for a gone timeout after a member is first refused.
+ANSWER_RESERVE_TURNS = 6  # The announcements in turns leave so much of the budget to the answers.
 REFUND_TURN_COUNT = 3  # For each node that joins the key, which no revoked radio can feign.
-ANSWER_WAIT_LAPS = 2  # Before the first answer, since the relays' turns mostly suffice.
-WINDOW_PROBABILITY = 0.7  # Two nodes that start together then hear each other, and one stops.
-OWN_WINDOW_PROBABILITY = 1 / 3  # The frames around the receiver may be those of this clock.
-RANK_HALVING_DB = 12  # A near node answers first, because its frames are captured.
-PASSES_PER_SHORT_PASS = 5  # Short frames cost twice the airtime, and a lossy link must pass each.
-MAX_ANSWER_TURNS = 1.5  # The airtime of a long frame, which the least budget holds.
+MEMBER_PASS_COUNT = 4  # For one refused frame, because a lossy link also loses most of those.
+ANSWERS_PER_ANNOUNCEMENT = 6  # The others are queries. On a lossy link, a handshake fails more.
+LONG_TURN_PROBABILITY = 0.7  # Such a turn lasts into the next slot, which may always be in use.
+REPEATER_CONTENDER_COUNT = 2  # Beside the relays. A repeater reaches most, so it answers first.
+MAX_INVENTORY_COUNT = 4  # Of the other revocations that an announcement names.
 
 
 @dataclass(slots=True)
-class _Progress:
-    """Of one pass through the revocations in force."""
+class _Announcement:
+    """Of one revocation. A pass is a query, a frame with the record, or one for each fragment."""
 
-    index: int = 0
-    offset: int = 0
-    sent_bytes: int = 0  # Of the revocation at `index`.
-
-    @property
-    def has_started(self) -> bool:
-        return bool(self.index or self.sent_bytes)
-
-
-class _Budget:
-    """A token bucket of airtime."""
-
-    def __init__(self, context: NodeContext, grid: SlotGrid) -> None:
-        self._airtimes_us = context.radio.airtime_us
-        self._turn_airtime_us = grid.airtimes_us[SlotKind.TURN]
-        self._turn_cost_us = LAPS_PER_TURN * grid.turn_interval_us
-        self._repaid_us = 0
-
-    def get_available_us(self, reserve_turns: int = 0) -> int:
-        """Return the time from which it has a frame beside that reserve."""
-        return self._repaid_us - (BURST_TURN_COUNT - reserve_turns) * self._turn_cost_us
-
-    def spend_airtime(self, size_bytes: int, now_us: int) -> None:
-        """Heard frames leave no debt beyond the last one."""
-        start_us = max(now_us, self._repaid_us - max(0, self.get_available_us() - now_us))
-        share = self._airtimes_us[size_bytes] / self._turn_airtime_us
-        self._repaid_us = start_us + round(share * self._turn_cost_us)
-
-    def refund_turns(self, turn_count: float) -> None:
-        self._repaid_us -= round(turn_count * self._turn_cost_us)
+    pass_count: int = 1  # Those that are left.
+    refused_us: dict[int, int] = field(default_factory=dict)  # By node that may lack it.
+    sent_offsets: set[int] = field(default_factory=set)  # Of the present pass.
 
 
 class KeyAnnouncer:
@@ -89,201 +72,306 @@ class KeyAnnouncer:
         self._grid = grid
         self._state = state
         self._framer = framer
+        self._holders = KeyHolders(grid, state.clock, framer)
         self._fragmenter = Fragmenter(context.network)  # Its fragments are not trusted.
-        self._turn_progress, self._answer_progress = _Progress(), _Progress()
-        self._is_turn_due = False
-        self._own_budget = _Budget(context, grid)
-        self._answer_budget = _Budget(context, grid)  # For the answers that it sends or hears.
-        self._refused_us = self._wait_end_us = DISTANT_PAST_US
-        self._other_offset_us = 0  # The last refused frame's clock minus the monotonic one.
-        self._pass_count = 0  # Of the answers since the last pause in the refused frames.
-        self._old_key_senders: dict[int, tuple[bytes, int]] = {}  # The own key, and since when.
-        self._member_refund_us = DISTANT_PAST_US
-        self._announced: dict[int, set[int]] = {}  # By sender: the fingerprints of its fragments.
-        self.answer_us = NEVER_US  # The time of its next frame.
+        self._announcements: dict[Cell, _Announcement] = {}  # The next one is the first.
+        self._reply: Cell | KeyQuery | None = None  # For the time that a query has reserved.
+        self._unknown_key_senders: set[int] = set()  # They may hold what this node lacks.
+        self._is_turn_due = self._is_budget_awaited = self._is_boot_request_due = False
+        self._own_budget = AnnouncementBudget(context, grid)
+        self._answer_budget = AnnouncementBudget(context, grid)  # Of those sent or heard.
+        self._refused_us = self._member_refund_us = DISTANT_PAST_US
+        self._answer_count = 0  # Since the last new revocation, or pause in the refused frames.
+        self._refused_members: dict[int, tuple[bytes, int]] = {}  # The own key, and since when.
+        self.answer_us = NEVER_US  # The time of its next frame outside the own slots.
         self.relay_count = 0
+        self.queries = KeyQueries(context, grid)
         self.requester = KeyRequester(context, grid, framer.keys.announcement_key)
 
     @property
-    def _is_answer_long(self) -> bool:
-        return self._pass_count % PASSES_PER_SHORT_PASS != 1
+    def _has_started_pass(self) -> bool:
+        return any(each.sent_offsets for each in self._announcements.values())
 
-    def receive_refused_frame(
-        self, payload: bytes, margin_db: float, request_us: int, now_us: int
-    ) -> None:
+    @property
+    def _is_query_next(self) -> bool:
+        """Under a duty cycle limit the channel is idle, so the first answer is an announcement."""
+        if self._has_started_pass or self._is_boot_request_due:
+            return False
+        count = self._answer_count + (not self._grid.are_turns_limited)
+        return count % ANSWERS_PER_ANNOUNCEMENT != 0
+
+    def receive_refused_frame(self, payload: bytes, request_us: int, now_us: int) -> None:
         """Take a frame that `Framer` has refused. Raises MalformedFrameError."""
-        keys, mesh_us = self._framer.keys, request_us + self._state.clock.offset_us
-        has_clock, (retired_keys, accepted_keys) = (
-            has_clock_header(payload),
-            keys.split_keys(mesh_us),
-        )
-        if has_clock and (opened := open_frame(keys.announcement_key, payload, 0)):
-            if opened[1]:
-                self._receive_announcement(*opened, now_us)
-                return
+        announcement_key = self._framer.keys.announcement_key
+        opened = open_frame(announcement_key, payload, 0) if has_clock_header(payload) else None
+        if opened is None:
+            self._receive_other_key(payload, request_us, now_us)
+            return
+        header, body = opened
+        if not body:  # Its sender only listens, and repeats the request.
             self.requester.note_request(now_us)
-        elif has_clock and open_with_keys(accepted_keys, payload, 0):
-            return
-        elif not self._state.clock.is_set:
-            self.requester.note_unopened_frame(payload, request_us, now_us)
-        if not retired_keys:
-            return
-        # A short header also fails on another clock. With the clock, only the key can differ.
-        min_slot = self._grid.find_next_slot(mesh_us) - PAST_SLOT_COUNT
-        if opened := open_with_keys(retired_keys, payload, min_slot):
-            self._note_old_key_sender(opened[0].sender, accepted_keys[0], now_us)
-        if opened or has_clock:
-            slot = opened[0].slot if opened else read_clock_slot(payload)
-            self._note_other_key(slot, margin_db, request_us, now_us)
+            self._holders.note_clock(header.slot, request_us)
+            self._queue_passes(header.sender, self._holders.list_revocations(now_us), 1, now_us)
+            self._is_boot_request_due = bool(self._announcements)
+        elif len(body) != QUERY_SIZE_BYTES:
+            self._receive_announcement(header, body, request_us, now_us)
+        elif self._state.clock.is_set:
+            self._receive_query(header, decode_query(body), request_us, now_us)
 
     def is_due_before(self, end_us: int, is_relay: bool) -> bool:
         """Return whether an announcement is likely to be sent before `end_us`."""
-        is_turn_due = is_relay and (self._is_turn_due or self._turn_progress.has_started)
+        is_turn_due = is_relay and self._is_turn_due and bool(self._announcements)
         turn_us = self._own_budget.get_available_us(ANSWER_RESERVE_TURNS)
         return self.answer_us < end_us or (is_turn_due and turn_us < end_us)
 
     def claim_turn(self, now_us: int) -> bool:
         """Return whether this relay's turn is an announcement."""
-        if not (self._is_turn_due or self._turn_progress.has_started):
+        is_due, self._is_turn_due = self._is_turn_due, False
+        if not (is_due and self._drop_needless_announcements(now_us)):
             return False
-        self._is_turn_due = False
         is_drawn = self._context.rng.random() * (1 + self.relay_count) < ANSWERING_RELAY_COUNT
+        is_drawn |= self._context.is_repeater and self._grid.is_small
         has_budget = self._own_budget.get_available_us(ANSWER_RESERVE_TURNS) <= now_us
-        return has_budget and (is_drawn or self._turn_progress.has_started)
+        return has_budget and (is_drawn or self._has_started_pass)
 
-    def build_turn(self, slot: int, now_us: int) -> OutgoingFrame | None:
-        frame = self._framer.create_frame(slot, has_clock=True)
-        return self._fill_frame(frame.body, self._turn_progress, now_us)
-
-    def build_answer(self, slot: int, balance_us: float, now_us: int) -> OutgoingFrame | None:
-        """Call this at `answer_us`, with an unused `slot` for the nonce.
-
-        Long frames are mostly whole, but last into the other clock's first turn.
-        """
-        context, airtimes_us = self._context, self._grid.airtimes_us
-        airtime_us = airtimes_us[SlotKind.WINDOW]
-        if self._is_answer_long:
-            airtime_us = round(MAX_ANSWER_TURNS * airtimes_us[SlotKind.TURN])
-        if now_us > self.answer_us + SYNC_DURATION_US or balance_us < airtime_us:
-            self._plan_answer(now_us + 1)
-            return None
-        size_bytes = context.radio.get_max_size_bytes(airtime_us) - count_overhead_bytes(True)
-        origin = self._framer.create_origin(context.address, context.session_id, slot)
-        body = FrameBody(context.network, origin, size_bytes)
-        body.add_item(CallMarker())
-        frame = self._fill_frame(body, self._answer_progress, now_us)
-        if frame and self._answer_progress.has_started:
-            self._plan_answer(now_us + airtime_us)
-        else:
-            was_long, self._pass_count = self._is_answer_long, self._pass_count + 1
-            self._end_answer(now_us)
-            if frame and was_long and self._is_answer_long:  # A lossy link also loses the prompts.
-                self._plan_answer(now_us + airtime_us)
-        return frame
-
-    def _fill_frame(
-        self, body: FrameBody, progress: _Progress, now_us: int
-    ) -> OutgoingFrame | None:
-        if not (versions := self._framer.keys.list_current_revocations(body.origin.time_us)):
-            return None
-        update = Update(versions[progress.index % len(versions)], DISTANT_PAST_US)
-        fragment = self._add_fragment(body, update, progress)
-        assert fragment is not None  # A window has room for the shortest fragment.
-        if progress is self._turn_progress and fragment.offset and not progress.offset:
-            # Successive turns then omit different bytes, and none is spent on a short remainder.
-            self._add_fragment(body, update, progress)
-        if progress.sent_bytes >= fragment.size_bytes:
-            progress.index, progress.sent_bytes = (progress.index + 1) % len(versions), 0
-        size_bytes = len(body.writer.to_bytes()) + count_overhead_bytes(True)
-        if progress is self._turn_progress:
-            size_bytes = self._grid.sizes_bytes[SlotKind.TURN]
-        else:
-            self._answer_budget.spend_airtime(size_bytes, now_us)
-        self._own_budget.spend_airtime(size_bytes, now_us)
+    def build_turn(self, slot: int, balance_us: float, now_us: int) -> OutgoingFrame:
+        """Call this if `claim_turn` has returned true. The frame may last into the next slot."""
+        context, turn_size_bytes = self._context, self._grid.sizes_bytes[SlotKind.TURN]
+        size_bytes = get_long_size_bytes(context, self._grid)
+        is_long = not self._has_started_pass and context.rng.random() < LONG_TURN_PROBABILITY
+        is_long &= balance_us >= context.radio.airtime_us[size_bytes]
+        body = self._create_body(slot, size_bytes if is_long else turn_size_bytes)
+        self._add_revocation(body, next(iter(self._announcements)), now_us)
+        self._is_turn_due = self._has_started_pass
+        self._own_budget.spend_airtime(max(_count_frame_bytes(body), turn_size_bytes), now_us)
         return OutgoingFrame(True, body, is_announcement=True)
 
-    def _add_fragment(
-        self, body: FrameBody, update: Update, progress: _Progress
-    ) -> Fragment | None:
-        if fragment := self._fragmenter.add_fragment(body, update, progress.offset, Purpose.REPAIR):
-            progress.offset = (fragment.offset + len(fragment.data)) % fragment.size_bytes
-            progress.sent_bytes += len(fragment.data)
-        return fragment
+    def build_answer(self, slot: int, balance_us: float, now_us: int) -> OutgoingFrame | None:
+        """Call this at `answer_us`, with an unused `slot` for the nonce."""
+        grid, is_late = self._grid, now_us > self.answer_us + SYNC_DURATION_US
+        reply, self._reply, self.answer_us = self._reply, None, NEVER_US
+        if (content := reply or self._choose_answer(now_us)) is None:
+            return None
+        size_bytes = get_long_size_bytes(self._context, grid)
+        size_bytes = size_bytes if isinstance(content, Cell) else QUERY_FRAME_SIZE_BYTES
+        airtime_us = self._context.radio.airtime_us[size_bytes]
+        is_reserved = reply is None and self.queries.is_reserved(now_us, now_us + airtime_us)
+        if is_late or is_reserved or balance_us < airtime_us:
+            self._plan_answer(now_us + 1)
+            return None
+        body = self._create_body(slot, size_bytes)
+        if isinstance(content, Cell):
+            body.add_item(CallMarker())
+            self._add_revocation(body, content, now_us)
+            self._answer_budget.spend_airtime(_count_frame_bytes(body), now_us)
+        else:
+            if not (reply or self.queries.has_requests):
+                self._count_pass(next(iter(self._announcements)))
+            versions = self._holders.list_revocations(now_us)
+            self.queries.fill_query(body, content, versions, slot, now_us)
+        self._own_budget.spend_airtime(_count_frame_bytes(body), now_us)
+        if self._has_started_pass:
+            self._plan_answer(now_us + airtime_us)
+        else:
+            self._answer_count += 1
+            self._restart_delay(now_us + grid.round_us * isinstance(content, KeyQuery))
+        return OutgoingFrame(True, body, is_announcement=True)
 
-    def _receive_announcement(self, header: Header, body: bytes, now_us: int) -> None:
-        origin = self._framer.create_origin(header.sender, header.session_id, header.slot)
-        self.requester.postpone_request(now_us)
-        own = self._framer.keys.list_current_revocations(now_us + self._state.clock.offset_us)
+    def _choose_answer(self, now_us: int) -> Cell | KeyQuery | None:
+        if self._drop_needless_announcements(now_us) and not self._is_query_next:
+            return next(iter(self._announcements))
+        if self.queries.has_requests:
+            return KeyQuery(self.queries.supplier, True)
+        for announcement in self._announcements.values():
+            responder = max(announcement.refused_us, key=announcement.refused_us.__getitem__)
+            return KeyQuery(responder, responder in self._unknown_key_senders)
+        return None
+
+    def _drop_needless_announcements(self, now_us: int) -> bool:
+        """Drop those whose receivers have all joined or fallen silent. Return whether any stay."""
+        holders = self._holders
+        self._announcements = {
+            version: announcement
+            for version, announcement in self._announcements.items()
+            if version in holders.list_revocations(now_us)
+            and any(holders.is_awaited(*each, now_us) for each in announcement.refused_us.items())
+        }
+        return bool(self._announcements)
+
+    def _create_body(self, slot: int, size_bytes: int) -> FrameBody:
+        context = self._context
+        origin = self._framer.create_origin(context.address, context.session_id, slot)
+        return FrameBody(context.network, origin, size_bytes - count_overhead_bytes(True))
+
+    def _add_revocation(self, body: FrameBody, version: Cell, now_us: int) -> None:
+        """Add it or a fragment of it, and name the others, so that their announcers stop."""
+        rng, self._is_boot_request_due = self._context.rng, False
+        announcement = self._announcements.setdefault(version, _Announcement())
+        others = [each for each in self._holders.list_revocations(now_us) if each != version]
+        for each in rng.sample(others, min(len(others), MAX_INVENTORY_COUNT)):
+            body.add_item(Acknowledgement(get_short_fingerprint(each), 0), Purpose.REPAIR)
+        update = Update(version, DISTANT_PAST_US)
+        if not body.add_item(update, Purpose.REPAIR):
+            offsets = set(list_offsets(self._context, version, body.free_bits))
+            offset = rng.choice(sorted(offsets - announcement.sent_offsets or offsets))
+            self._fragmenter.add_fragment(body, update, offset, Purpose.REPAIR)
+            announcement.sent_offsets.add(offset)
+            if len(announcement.sent_offsets) < len(offsets):
+                self._announcements = {version: announcement} | self._announcements
+                return
+        self._count_pass(version)
+
+    def _count_pass(self, version: Cell) -> None:
+        announcement = self._announcements.pop(version)
+        announcement.sent_offsets.clear()
+        announcement.pass_count -= 1
+        if announcement.pass_count:
+            self._announcements[version] = announcement
+
+    def _receive_other_key(self, payload: bytes, request_us: int, now_us: int) -> None:
+        """The frame may also be corrupt, a replay, or of another clock."""
+        holders, has_clock = self._holders, self._state.clock.is_set
+        if has_clock and not holders.list_revocations(now_us):
+            return
+        key, slot = holders.identify_key(payload, request_us)
+        if not has_clock:
+            if key not in holders.list_accepted_keys(now_us):
+                self.requester.note_unopened_frame(payload, request_us, now_us)
+            return
+        sender = read_sender(payload)
+        if slot is not None:
+            holders.note_clock(slot, request_us)
+        if key is not None and slot is not None:
+            self._note_lag(sender, slot, request_us)
+        self._note_unknown_key(sender, key is None)
+        pass_count = 1 if self._state.directory.is_revoked(sender) else MEMBER_PASS_COUNT
+        lacking = holders.list_lacking_revocations(sender, key, now_us)
+        self._queue_passes(sender, lacking, pass_count, now_us)
+
+    def _receive_query(self, header: Header, query: KeyQuery, request_us: int, now_us: int) -> None:
+        sender, versions = header.sender, self._holders.list_revocations(now_us)
+        by_check = {compute_check(each, header.slot): each for each in versions}
+        lacking = [each for check, each in by_check.items() if check not in query.checks]
+        held = {get_short_fingerprint(each) for each in versions if each not in lacking}
+        self._holders.note_fingerprints(sender, held, now_us)
+        self._note_unknown_key(sender, is_supplier := not query.checks <= by_check.keys())
+        if is_supplier:
+            self.queries.start_requests(sender)
+        elif not lacking:
+            self._note_lag(sender, header.slot, request_us)
+        self._queue_passes(sender, lacking, 1, now_us)
+        self.queries.note_query(query, request_us, now_us)
+        reply_us = self.queries.get_reply_us(request_us)
+        may_reply = self._reply is None and self._own_budget.get_available_us() <= reply_us
+        may_reply &= query.responder == self._context.address
+        if may_reply and lacking and query.is_request:
+            self._reply, self.answer_us = self._context.rng.choice(lacking), reply_us
+        elif may_reply and is_supplier:
+            self._reply, self.answer_us = KeyQuery(sender, True), reply_us
+        else:
+            self._restart_delay(now_us)
+
+    def _receive_announcement(
+        self, header: Header, body: bytes, request_us: int, now_us: int
+    ) -> None:
+        sender, holders = header.sender, self._holders
+        origin = self._framer.create_origin(sender, header.session_id, header.slot)
         items = decode_items(self._context.network, origin, body)
-        for item in items:
-            if isinstance(item, Update) and isinstance(item.content, Fragment):
-                is_same = self._has_own_revocations(header.sender, item.content.fingerprint, own)
-                if is_same and isinstance(items[0], CallMarker):
-                    self._answer_budget.spend_airtime(
-                        len(body) + count_overhead_bytes(True), now_us
-                    )
-                    self._end_answer(now_us)
-                self._merge_fragment(item.content, now_us)
+        self.requester.postpone_request(now_us)
+        self._framer.keys.map_known_keys()  # The neighbours keep the key that a merge replaces.
+        contents = (item.content for item in items if isinstance(item, Update))
+        sent = {self._merge_content(x, now_us) for x in contents if isinstance(x, Cell | Fragment)}
+        named = {item.fingerprint for item in items if isinstance(item, Acknowledgement)}
+        holders.note_fingerprints(sender, sent | named, now_us)
+        lacking = holders.list_lacking_revocations(sender, None, now_us)
+        if not lacking:
+            self._note_lag(sender, header.slot, request_us)
+        for version in holders.list_revocations(now_us):
+            is_sent = get_short_fingerprint(version) in sent
+            if is_sent and isinstance(items[0], CallMarker):
+                self._answer_budget.spend_airtime(len(body) + count_overhead_bytes(True), now_us)
+            if is_sent and version in self._announcements:
+                self._restart_delay(now_us)
+        self._queue_passes(sender, lacking, 1, now_us)
 
-    def _has_own_revocations(self, sender: int, fingerprint: int, own: list[Cell]) -> bool:
-        """Return whether `sender` has announced all of `own`. Otherwise it may lack one itself."""
-        own_fingerprints = set(map(get_short_fingerprint, own))
-        announced = (self._announced.get(sender, set()) | {fingerprint}) & own_fingerprints
-        self._announced[sender] = announced
-        return fingerprint in announced and announced == own_fingerprints
+    def _merge_content(self, content: Cell | Fragment, now_us: int) -> int:
+        """Return the fingerprint of its record."""
+        is_whole = isinstance(content, Cell)
+        record = content if isinstance(content, Cell) else self._fragmenter.merge_fragment(content)
+        is_revocation = isinstance(record, Cell) and record.kind == REVOCATION
+        if record and is_revocation and self._state.merge_record(record, DISTANT_PAST_US, now_us):
+            self._refund_turns(BURST_TURN_COUNT)  # Its neighbours lack the new key.
+            self._answer_count = 0
+            self.queries.end_requests()
+        is_held = isinstance(record, Cell) and self._state.roster.has_revocation(record)
+        if not (is_whole or record is None or is_held):
+            # A forged record with the same fingerprint would hide the authentic one.
+            self._fragmenter = Fragmenter(self._context.network)
+        return get_short_fingerprint(content) if isinstance(content, Cell) else content.fingerprint
 
-    def _note_old_key_sender(self, sender: int, key: bytes, now_us: int) -> None:
+    def _note_unknown_key(self, sender: int, is_unknown: bool) -> None:
+        if is_unknown:
+            self._unknown_key_senders.add(sender)
+        else:
+            self._unknown_key_senders.discard(sender)
+
+    def _note_lag(self, sender: int, slot: int, request_us: int) -> None:
+        """A member whose clock is behind may hold the key already, and lack only the time."""
+        is_behind = slot + 2 < self._holders.find_slot(request_us)
+        if is_behind and not self._state.directory.is_revoked(sender):
+            self._framer.note_lagging_sender(sender)
+
+    def _queue_passes(self, sender: int, lacking: list[Cell], pass_count: int, now_us: int) -> None:
+        """Take a sign that `sender` has all revocations in force but `lacking`."""
+        for version, announcement in self._announcements.items():
+            if version not in lacking:
+                announcement.refused_us.pop(sender, None)
+        if not (lacking and self._state.clock.is_set):
+            return
+        for version in lacking:
+            announcement = self._announcements.setdefault(version, _Announcement())
+            announcement.pass_count = max(announcement.pass_count, pass_count)
+            announcement.refused_us[sender] = now_us
+        self._refund_turns(REFUND_TURN_COUNT * self._framer.take_joined_count())
+        self._note_refused_member(sender, now_us)
+        if now_us > self._refused_us + self._grid.catch_up_us:
+            self._answer_count = 0
+        self._refused_us, self._is_turn_due = now_us, True
+        if self.answer_us == NEVER_US or self._is_budget_awaited:
+            self._restart_delay(now_us)
+
+    def _note_refused_member(self, sender: int, now_us: int) -> None:
         """A weak link needs many announcements, but a member that never hears one gets few."""
         if self._state.directory.is_revoked(sender):
             return
-        if self._old_key_senders.get(sender, (b"", 0))[0] != key:
-            self._old_key_senders[sender] = (key, now_us)
-        if now_us < self._old_key_senders[sender][1] + GONE_TIMEOUT_US:
+        key = self._holders.list_accepted_keys(now_us)[0]
+        if self._refused_members.get(sender, (b"", 0))[0] != key:
+            self._refused_members[sender] = (key, now_us)
+        if now_us < self._refused_members[sender][1] + GONE_TIMEOUT_US:
             lap_count = (now_us - self._member_refund_us) / self._grid.turn_interval_us
             self._refund_turns((MEMBER_RATE_FACTOR - 1) * min(lap_count / LAPS_PER_TURN, 1))
             self._member_refund_us = now_us
 
-    def _note_other_key(self, slot: int, margin_db: float, request_us: int, now_us: int) -> None:
-        grid, self._is_turn_due = self._grid, True
-        self._other_offset_us = grid.get_start_us(slot) - request_us
-        self._refund_turns(REFUND_TURN_COUNT * self._framer.take_joined_count())
-        if now_us > self._refused_us + grid.catch_up_us:
-            self._wait_end_us = now_us + ANSWER_WAIT_LAPS * grid.lap_us
-            self._pass_count = 0
-        self._refused_us = now_us
-        if now_us >= self._wait_end_us and self.answer_us == NEVER_US and self._state.clock.is_set:
-            rank = self._context.rng.random() * self._framer.count_senders()  # As for an offer.
-            rank /= 2 ** (margin_db // RANK_HALVING_DB)
-            delay_rounds = 0.5 + DOUBLING_ROUNDS * math.log2(1 + rank)
-            self._plan_answer(now_us + round(delay_rounds * grid.round_us))
-
     def _refund_turns(self, turn_count: float) -> None:
-        self._own_budget.refund_turns(turn_count)
-        self._answer_budget.refund_turns(turn_count)
+        for budget in (self._own_budget, self._answer_budget, self.queries.budget):
+            budget.refund_turns(turn_count)
+
+    def _restart_delay(self, now_us: int) -> None:
+        if self._reply is not None or not (self._announcements or self.queries.has_requests):
+            return
+        contender_count = self._framer.count_senders()
+        if self._context.is_repeater:
+            contender_count = min(contender_count, REPEATER_CONTENDER_COUNT + self.relay_count)
+        delay_us = draw_delay_us(self._context, self._grid, contender_count, self._answer_count)
+        self._plan_answer(now_us + delay_us)
 
     def _plan_answer(self, earliest_us: int) -> None:
-        grid, rng, budgets = self._grid, self._context.rng, (self._own_budget, self._answer_budget)
-        earliest_us = max(earliest_us, *(each.get_available_us() for each in budgets))
-        is_own = rng.random() < OWN_WINDOW_PROBABILITY
-        offset_us = self._state.clock.offset_us if is_own else self._other_offset_us
-        first_slot = grid.find_next_slot(earliest_us + offset_us)
-        window = grid.find_slot(SlotKind.WINDOW, first_slot, rng.random() > WINDOW_PROBABILITY)
-        self.answer_us = grid.get_start_us(window) - offset_us
-        if self._is_answer_long and rng.random() < 0.5:  # It then meets reports instead of a turn.
-            airtimes_us = grid.airtimes_us
-            lead_us = MAX_ANSWER_TURNS * airtimes_us[SlotKind.TURN] - airtimes_us[SlotKind.WINDOW]
-            self.answer_us = max(earliest_us, self.answer_us - round(lead_us))
+        available_us = max(x.get_available_us() for x in (self._own_budget, self._answer_budget))
+        self._is_budget_awaited = available_us > earliest_us  # A refund may end that wait.
+        offsets_us = self._state.clock.offset_us, self._holders.other_offset_us
+        earliest_us = max(earliest_us, available_us)
+        self.answer_us = draw_start_us(self._context, self._grid, earliest_us, *offsets_us)
 
-    def _end_answer(self, now_us: int) -> None:
-        self._wait_end_us = now_us + self._grid.lap_us
-        self.answer_us, self._answer_progress = NEVER_US, _Progress()
 
-    def _merge_fragment(self, fragment: Fragment, now_us: int) -> None:
-        if (record := self._fragmenter.merge_fragment(fragment)) is None:
-            return
-        is_revocation = isinstance(record, Cell) and record.kind == REVOCATION
-        if is_revocation and self._state.merge_record(record, DISTANT_PAST_US, now_us):
-            self._refund_turns(BURST_TURN_COUNT)  # Its neighbours lack the new key.
-        if not (isinstance(record, Cell) and self._state.roster.has_revocation(record)):
-            # A forged record with the same fingerprint would hide the authentic one.
-            self._fragmenter = Fragmenter(self._context.network)
+def _count_frame_bytes(body: FrameBody) -> int:
+    return len(body.writer.to_bytes()) + count_overhead_bytes(True)

@@ -186,7 +186,8 @@ class Gossip:
         for activity, slot in sorted(self._slots.items(), key=lambda x: x[0] is not Activity.CALL):
             if grid.get_start_us(slot) <= mesh_us:
                 del self._slots[activity]
-                if slot > self._last_slot and mesh_us <= grid.get_deadline_us(slot):
+                is_usable = slot > self._last_slot and mesh_us <= grid.get_deadline_us(slot)
+                if is_usable and not self._is_left_to_reply(activity, slot, now_us):
                     self._use_slot(activity, slot, now_us)
         if now_us >= self.key_frame_us:
             (self._announce_key if self._clock.is_set else self._request_key)(now_us)
@@ -209,9 +210,7 @@ class Gossip:
             return False
         request_us = arrival_us - radio.airtime_us[len(payload)] - radio.turnaround_us
         if (frame := self._framer.open_payload(request_us, payload)) is None:
-            self._announcer.receive_refused_frame(
-                payload, rssi_dbm - radio.sensitivity_dbm, request_us, now_us
-            )
+            self._announcer.receive_refused_frame(payload, request_us, now_us)
             if not self._clock.is_set:  # A mesh is running, and this wall clock may be wrong.
                 max_listen_us = self._listen_us + MAX_LISTEN_LAPS * self.grid.turn_interval_us
                 self._review_us = min(now_us + self._listen_us, max_listen_us)
@@ -270,12 +269,23 @@ class Gossip:
         is_idle &= grid.get_start_us(self._last_slot + 1) <= mesh_us + SYNC_DURATION_US
         balance_us = self._budget.get_balance_us(now_us) - self._budget.notice_reserve_us
         if frame := self._announcer.build_answer(slot, balance_us * is_idle, now_us):
-            context.effects.transmission = sent = self._framer.create_transmission(frame, slot, ())
-            airtime_us = context.radio.airtime_us[len(sent.payload)]
-            end_us = mesh_us + airtime_us + 2 * context.radio.turnaround_us
-            self._last_slot, self._sense_us = max(slot, grid.find_next_slot(end_us) - 1), NEVER_US
-            self._budget.spend_airtime(now_us, airtime_us)
-            self._store_clock_us = now_us
+            self._send_announcement(frame, slot, now_us)
+
+    def _send_announcement(self, frame: OutgoingFrame, slot: int, now_us: int) -> None:
+        context, radio = self._context, self._context.radio
+        context.effects.transmission = sent = self._framer.create_transmission(frame, slot, ())
+        airtime_us = radio.airtime_us[len(sent.payload)]
+        end_us = now_us + self._clock.offset_us + airtime_us + 2 * radio.turnaround_us
+        self._last_slot, self._sense_us = max(slot, self.grid.find_next_slot(end_us) - 1), NEVER_US
+        self._budget.spend_airtime(now_us, airtime_us)
+        self._store_clock_us = now_us
+
+    def _is_left_to_reply(self, activity: Activity, slot: int, now_us: int) -> bool:
+        """Return whether a key query has reserved `slot`. A call or a shutdown does not wait."""
+        end_us = now_us + self.grid.airtimes_us[self.grid.get_kind(slot)]
+        return self._announcer.queries.is_reserved(now_us, end_us) and not (
+            activity is Activity.CALL or self._state.is_ended or self._state.has_pending_call
+        )
 
     def _synchronize_clock(self, slot: int, request_us: int, now_us: int) -> bool:
         """Return whether the frame was on time. One that sets the clock may be a replay."""
@@ -383,7 +393,10 @@ class Gossip:
         if not self._can_afford_slot(activity, slot, now_us):
             return
         if activity is Activity.TURN and self._claim_announcement(now_us):
-            frame = self._announcer.build_turn(slot, now_us)
+            balance_us = self._budget.get_balance_us(now_us) - self._budget.notice_reserve_us
+            announcement = self._announcer.build_turn(slot, balance_us, now_us)
+            if not self._state.is_revoked:
+                self._send_announcement(announcement, slot, now_us)
         elif is_advertisement:
             frame = self._build_advertisement(slot, now_us)
         elif is_probe or activity is Activity.CLOCK_TURN:

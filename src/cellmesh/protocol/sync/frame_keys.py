@@ -6,6 +6,7 @@ from functools import lru_cache
 
 from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.core.records import Cell
+from cellmesh.protocol.core.revocations import KeyPeriod
 from cellmesh.protocol.core.roster import Roster
 from cellmesh.protocol.wire.envelope import Header, open_frame
 
@@ -13,6 +14,10 @@ from cellmesh.protocol.wire.envelope import Header, open_frame
 @lru_cache(maxsize=64)
 def _derive_key(secret: bytes, purpose: bytes) -> bytes:
     return hashlib.blake2s(secret, person=purpose).digest()
+
+
+def _derive_period_key(period: KeyPeriod) -> bytes:
+    return _derive_key(period.secret, b"network")
 
 
 def open_with_keys(keys: list[bytes], payload: bytes, min_slot: int) -> tuple[Header, bytes] | None:
@@ -28,6 +33,7 @@ class FrameKeys:
         self._provisioned_keys = [context.network.key]
         # Every radio has it, a wiped or revoked one too, so only signed records travel under it.
         self.announcement_key = _derive_key(context.network.key, b"announce")
+        self._revocations_by_key: dict[bytes, frozenset[Cell]] = {context.network.key: frozenset()}
 
     def list_current_revocations(self, mesh_us: int) -> list[Cell]:
         """Return the versions that a node needs for the key in force."""
@@ -41,9 +47,21 @@ class FrameKeys:
         """
         if not (periods := self._roster.key_periods):
             return [], self._provisioned_keys
-        keys = self._provisioned_keys + [_derive_key(each.secret, b"network") for each in periods]
+        keys = self._provisioned_keys + list(map(_derive_period_key, periods))
         index = self._count_periods(mesh_us)
         return keys[:index], keys[index:]
+
+    def map_known_keys(self) -> dict[bytes, frozenset[Cell]]:
+        """Return the keys that a neighbour may still use, each with the revocations that make it.
+
+        A late revocation rewrites the periods, so this has those of earlier calls too, and the key
+        of each revocation alone. They only tell what a sender lacks: no frame is accepted by them.
+        """
+        for period in self._roster.key_periods:
+            for revocations in (period.revocations, *zip(period.revocations)):
+                key = _derive_period_key(period._replace(revocations=revocations))
+                self._revocations_by_key[key] = frozenset(each.version for each in revocations)
+        return self._revocations_by_key
 
     def _count_periods(self, mesh_us: int) -> int:
         return bisect.bisect_right(self._roster.key_periods, mesh_us, key=lambda x: x.start_us)

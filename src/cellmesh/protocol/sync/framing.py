@@ -42,7 +42,8 @@ class Framer:
         self._last_frames: dict[int, tuple[int, int]] = {}  # By sender: (session id, slot).
         # Each stays until it is heard on time, or this node sends its clock.
         self._lagging_senders: set[int] = set()
-        self._key, self._key_senders, self._joined_count = b"", set[int](), 0
+        self._sender_keys: dict[int, bytes] = {}  # The key in force at each one's last frame.
+        self._joined_count = 0
 
     @property
     def has_lagging_neighbour(self) -> bool:
@@ -51,6 +52,14 @@ class Framer:
     def count_senders(self) -> int:
         """Return the number of nodes of which this boot has accepted a frame."""
         return len(self._last_frames)
+
+    def get_sender_key(self, sender: int, first_slot: int) -> bytes | None:
+        """Return the key at the last accepted frame of `sender`, unless before `first_slot`."""
+        is_recent = self._last_frames.get(sender, (None, -1))[1] >= max(0, first_slot)
+        return self._sender_keys[sender] if is_recent else None
+
+    def note_lagging_sender(self, sender: int) -> None:
+        self._lagging_senders.add(sender)
 
     def take_joined_count(self) -> int:
         """Return how many senders were first heard under the present key since the last call."""
@@ -109,10 +118,8 @@ class Framer:
         origin = self.create_origin(sender, session_id, slot)
         items = decode_items(network, origin, body)
         self._last_frames[sender] = (session_id, slot)
-        if keys[0] != self._key:
-            self._key, self._key_senders = keys[0], set()
-        if sender not in self._key_senders:
-            self._key_senders.add(sender)
+        if self._sender_keys.get(sender) != keys[0]:
+            self._sender_keys[sender] = keys[0]
             self._joined_count += 1
         # A turn that is late by less than its slot still overlaps this node's reports.
         if 2 * (mesh_us - origin.time_us) > self._grid.airtimes_us[SlotKind.REPORT]:

@@ -35,6 +35,12 @@ def has_clock_header(payload: bytes) -> bool:
     return payload >= b"\x80"
 
 
+def read_sender(payload: bytes) -> int:
+    """Return the address that a header names. Nothing has authenticated it."""
+    fields = int.from_bytes(payload[:SHORT_HEADER_SIZE_BYTES]) >> SESSION_ID_BITS + LOW_SLOT_BITS
+    return fields % (1 << ADDRESS_BITS)
+
+
 def read_clock_slot(payload: bytes) -> int:
     """Return the slot that a header with the clock names. Nothing has authenticated it."""
     fields = int.from_bytes(payload[:SHORT_HEADER_SIZE_BYTES]) >> SESSION_ID_BITS

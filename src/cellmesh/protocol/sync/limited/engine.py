@@ -8,10 +8,10 @@ from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.recipients import map_recipient_names
 from cellmesh.protocol.core.records import Receipt, Record
-from cellmesh.protocol.sync.announcements import MAX_ANSWER_TURNS
 from cellmesh.protocol.sync.engine import Activity, Gossip
 from cellmesh.protocol.sync.framing import Frame, OutgoingFrame
 from cellmesh.protocol.sync.index import list_topics
+from cellmesh.protocol.sync.key_answers import MAX_ANSWER_TURNS
 from cellmesh.protocol.sync.limited.airtime import FrameAllowance
 from cellmesh.protocol.sync.limited.directions import UNKNOWN_HOP, Directions
 from cellmesh.protocol.sync.limited.liveness import LimitedLiveness

@@ -1,0 +1,91 @@
+"""Groups that each hold revocations which the other lacks, and the queries that join them."""
+
+from itertools import combinations
+
+import pytest
+
+from cellmesh.protocol.sync.key_answers import BURST_TURN_COUNT, LAPS_PER_TURN
+from cellmesh.protocol.wire.envelope import Header, open_frame, seal_frame
+from cellmesh.protocol.wire.key_query_codec import (
+    QUERY_SIZE_BYTES,
+    KeyQuery,
+    decode_query,
+    encode_query,
+)
+from tests.field_faults.test_key_changes import has_revocation, start_linked_mesh
+from tests.field_faults.test_roster import SWITCH_TIMEOUT_S, change_roster, read_key, wait_for_text
+
+NEAR, FAR = ["ana", "ridge-near", "cho", "dev", "bridge"], ["ridge-far", "eve", "fay", "ben"]
+LOST = [f"lost-{index}" for index in range(4)]
+JOIN_TIMEOUT_S = 400  # Evidence from before a short partition then does not expire.
+
+
+@pytest.mark.parametrize("clock_step_s", [0, 47.3])
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_groups_with_different_revocations_join_through_a_radio(seed, clock_step_s):
+    pairs = [*combinations(NEAR, 2), *combinations(FAR, 2), ("bridge", "ridge-far")]
+    mesh = start_linked_mesh(NEAR + FAR + LOST, pairs, seed=seed)
+    mesh.advance(100)
+    mesh.apply_action("crash", LOST)
+    mesh.apply_action("partition", FAR)
+    if clock_step_s:
+        mesh.apply_action("crash", FAR)
+        mesh.apply_action("clock_step", FAR, clock_step_s)
+        mesh.apply_action("start", FAR)
+    mesh.advance(100)
+    for name, writer in zip(LOST, ("ana", "ana", "ben", "ben"), strict=True):
+        change_roster(mesh, "revoke", name, writer=writer)
+    mesh.advance(SWITCH_TIMEOUT_S)
+    mesh.apply_action("heal")
+    mesh.wait_until(lambda: all(has_revocation(mesh, NEAR + FAR, x) for x in LOST), JOIN_TIMEOUT_S)
+    mesh.wait_until(lambda: len({read_key(mesh, name) for name in NEAR + FAR}) == 1, 60)
+
+
+def inject_query(mesh, receiver, sender, query):
+    node = mesh.get_node(receiver)
+    mesh_us = mesh._read_monotonic_us(receiver) + node._state.clock.offset_us
+    header = Header(True, mesh.get_index(sender), 1, node._gossip.grid.find_next_slot(mesh_us))
+    key = node._gossip._framer.keys.announcement_key
+    mesh.inject_frame(receiver, seal_frame(key, header, encode_query(query)))
+
+
+def start_mesh_without(start_mesh, name):
+    mesh = start_mesh(duration_s=3000)
+    mesh.apply_action("crash", [name])
+    change_roster(mesh, "revoke", name)
+    mesh.advance(SWITCH_TIMEOUT_S)
+    return mesh
+
+
+def test_request_is_answered_with_the_revocation_in_the_reserved_time(start_mesh):
+    mesh = start_mesh_without(start_mesh, "cho")
+    gossip, frames = mesh.get_node("ben")._gossip, mesh.capture_frames()
+    for name in ("ridge", "ana", "ben"):
+        inject_query(mesh, name, "cho", KeyQuery(mesh.get_index("ben"), True))
+    mesh.advance(gossip.grid.round_us / 1e6 + 1)
+    key = gossip._framer.keys.announcement_key
+    (reply,) = [each for each in frames if open_frame(key, each.payload, 0)]
+    assert reply.sender == mesh.get_index("ben")
+    assert len(open_frame(key, reply.payload, 0)[1]) > QUERY_SIZE_BYTES
+    assert reply.receivers == [mesh.get_index("ridge"), mesh.get_index("ana")]
+
+
+def test_queries_of_a_revoked_radio_reserve_a_bounded_time(start_mesh):
+    mesh = start_mesh_without(start_mesh, "cho")
+    gossip, reserved_times = mesh.get_node("ridge")._gossip, set()
+    start_us = mesh.now_us
+    for _ in range(300):
+        inject_query(mesh, "ridge", "cho", KeyQuery(mesh.get_index("ana"), True))
+        mesh.advance(5)
+        reserved_times.add(gossip._announcer.queries._reserved_us)
+    lap_count = (mesh.now_us - start_us) / gossip.grid.lap_us
+    assert 1 < len(reserved_times) <= BURST_TURN_COUNT + lap_count / LAPS_PER_TURN
+    mesh.send_message("ana", "ben", "still here")
+    wait_for_text(mesh, "ben", "still here", 60)
+
+
+@pytest.mark.parametrize("checks", [(), (1,), (7, 300, 32767)])
+def test_query_keeps_its_fields_and_its_size(checks):
+    query = KeyQuery(1023, bool(checks), frozenset(checks))
+    assert len(encode_query(query)) == QUERY_SIZE_BYTES
+    assert decode_query(encode_query(query)) == query
