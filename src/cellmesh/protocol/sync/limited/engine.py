@@ -11,10 +11,10 @@ from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.recipients import map_recipient_names
 from cellmesh.protocol.core.records import Key, Message, Receipt, Record
-from cellmesh.protocol.sync.announcements import MAX_ANSWER_TURNS
 from cellmesh.protocol.sync.engine import Activity, Gossip
 from cellmesh.protocol.sync.framing import Frame, OutgoingFrame
 from cellmesh.protocol.sync.index import list_topics
+from cellmesh.protocol.sync.key_answers import MAX_ANSWER_TURNS
 from cellmesh.protocol.sync.limited.airtime import FrameAllowance
 from cellmesh.protocol.sync.limited.awaited import AwaitedRecords
 from cellmesh.protocol.sync.limited.directions import UNKNOWN_HOP, Directions
