@@ -9,8 +9,9 @@ would link to it, so a reader that was away would get neither it nor a gap notic
 disk, several messages can be the last.
 """
 
-from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from heapq import heappush, heappushpop
 from itertools import chain
 
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
@@ -52,19 +53,24 @@ def _get_ring_size(receipt: Receipt) -> int:
     return CELL_RECEIPT_COUNT if receipt.recipient == receipt.owner else RING_SIZE
 
 
-def _is_outranked(message: Message, higher: Collection[Message], loss_stamp: int) -> bool:
-    """Return whether a whole ring of one chain in `higher` was sent after `message`.
+def _list_outranked_messages(messages: Iterable[Message], loss_stamp: int) -> list[Message]:
+    """Return those after which a whole ring of one chain in `messages` was sent, highest first.
 
     A rank alone proves no order, since a disk's clock may lag, and a restored disk raises its old
     stamps. A number proves it within a chain, and the sender's loss cell across a lost disk.
     """
-    is_converted = message.stamp < 0  # Its number counts in its session only.
-    same_count = sum(
-        each.chain_id == message.chain_id and (each.number >= message.number or is_converted)
-        for each in higher
-    )
-    counts = Counter(each.chain_id for each in higher if message.stamp <= loss_stamp < each.stamp)
-    return max((same_count, *counts.values())) >= RING_SIZE
+    # By chain, of the higher ranks: a heap of the highest numbers, and the count after the loss.
+    heaps, counts, outranked = defaultdict[int, list[int]](list), Counter[int](), []
+    for message in sorted(messages, key=lambda each: each.rank, reverse=True):
+        is_full = len(heap := heaps[message.chain_id]) == RING_SIZE
+        # A converted number counts in its session only.
+        if (is_full and (heap[0] >= message.number or message.stamp < 0)) or (
+            message.stamp <= loss_stamp and max(counts.values(), default=0) >= RING_SIZE
+        ):
+            outranked.append(message)
+        (heappushpop if is_full else heappush)(heap, message.number)
+        counts[message.chain_id] += message.stamp > loss_stamp
+    return outranked
 
 
 def supersedes_message(later: Message, message: Message, fork_stamp: int = -1) -> bool:
@@ -224,11 +230,11 @@ class RecordStore:
         if record.link in self.rings.get(record.owner, {}):
             return False
         held = self.list_messages(record.owner)
-        if len(held) >= RING_SIZE:
-            higher = [each for each in held if each.rank > record.rank]
-            if _is_outranked(record, higher, self._get_loss_stamp(record.owner)):
-                return True
-        return any(is_ring_ahead(each, record) for each in held)
+        return any(is_ring_ahead(each, record) for each in held) or (
+            len(held) >= RING_SIZE
+            and record
+            in _list_outranked_messages([*held, record], self._get_loss_stamp(record.owner))
+        )
 
     def may_retain(self, message: Message) -> bool:
         """Return whether no held message supersedes `message`, which is not in the ring."""
@@ -245,17 +251,10 @@ class RecordStore:
         if len(ring) + len(retained) < RING_SIZE and added.number <= RING_SIZE:
             return []
         ring = ring | {added.link: added}
-        messages = sorted((retained | ring).values(), key=lambda each: each.rank)
-        excess_count, loss_stamp = len(messages) - RING_SIZE, self._get_loss_stamp(added.owner)
-        return [
-            each
-            for index, each in enumerate(messages)
-            if each.link in ring
-            and (
-                is_ring_ahead(added, each)
-                or (index < excess_count and _is_outranked(each, messages[index + 1 :], loss_stamp))
-            )
-        ]
+        loss_stamp = self._get_loss_stamp(added.owner)
+        excess = {x.link for x in _list_outranked_messages((retained | ring).values(), loss_stamp)}
+        messages = (x for x in ring.values() if x.link in excess or is_ring_ahead(added, x))
+        return sorted(messages, key=lambda each: each.rank)
 
     def evict_message(self, message: Message) -> None:
         del self.rings[message.owner][message.link]
