@@ -38,8 +38,8 @@ That spreads one needless record when a reader has missed both a deletion and su
 ## After a rollback
 
 The same tester found a wrong answer that the fix had added. After a rollback that the owner cannot notice, editing or deleting the backup's place brought back one that the lost disk had created and deleted in that cell.
-The owner took each successor above its place's first stamp for its own, but a rolled-back disk has versions on both sides of the lost ones. It now stores the stamps that it has sent, the first and the last 31, and looks the successor up.
+The owner took each successor above its place's first stamp for its own, but a rolled-back disk has versions on both sides of the lost ones. It now stores the stamps that it has sent, the first and the last 32, and looks the successor up.
 
 That also made it safe to move a place that an edit or deletion of a *restored* or adopted place replaces, which had been lost. In 600 random histories, 239 of them with a restore, 3 lost a place before and 1 after, by the reuse above.
-It costs up to 290 bytes on the disk for each place. After more than 31 edits before the radio has caught up, the old rule applies.
+It costs up to 290 bytes on the disk for each place, in a new last field: our first version changed the type of an old one, and a model tester could not open its data. After more than 32 edits before the radio has caught up, the old rule applies.
 Tests: `test_deleting_a_restored_place_revives_no_deleted_one`, `test_editing_a_restored_place_replaces_no_unseen_one`.

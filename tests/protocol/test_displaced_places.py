@@ -7,7 +7,7 @@ import pytest
 
 from cellmesh.node.writes import PlaceWrite, StatusWrite
 from cellmesh.protocol.core.outbox import RESTORED_KEY
-from cellmesh.protocol.core.owner import MAX_SENT_STAMP_COUNT, Owner
+from cellmesh.protocol.core.owner import MAX_SENT_STAMP_COUNT, OWN_KEY_PREFIX, Owner
 from cellmesh.protocol.core.records import DISPLACED_KINDS, STATUS
 from cellmesh.protocol.places import PlaceValue, pack_place, unpack_place
 from cellmesh.protocol.values import PLACE_KINDS
@@ -197,6 +197,17 @@ def test_editing_a_restored_place_replaces_no_unseen_one(ana, ben, is_known, edi
     for index in range(edit_count):
         write_place(ana, 0, edited := HAZARD._replace(note=str(index)), ben)
     assert_places([edited, SPRING], ana, ben)
+
+
+def test_owner_moves_a_place_whose_record_has_only_its_first_stamp(ana, ben):
+    ana.write_status("on scene")
+    write_place(ana, 0, HAZARD, ben)
+    write_place(ana.wipe(), 0, HELISPOT, ben)
+    records, key = ana.take_snapshot(), f"{OWN_KEY_PREFIX}{PLACE_KINDS[0]}"
+    fields = msgspec.msgpack.decode(records[key])[:17]
+    assert fields[15] == ana.get_cell(ana, PLACE_KINDS[0]).stamp
+    ana.restart(records | {key: msgspec.msgpack.encode(fields)})
+    assert_places([HAZARD, HELISPOT], ana, ben)
 
 
 def test_client_deletes_a_moved_place_for_good(ana, ben, cho):

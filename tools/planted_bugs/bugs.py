@@ -55,7 +55,7 @@ PLANTED_BUGS = (
     PlantedBug(
         "overwrite an unacknowledged message",
         "core/outbox.py",
-        "if self.get_state(oldest.link) is WriteState.PENDING and oldest.body is not None:",
+        "if self._may_evict_pending_message(message):",
         "if False:",
     ),
     PlantedBug(
@@ -161,8 +161,8 @@ PLANTED_BUGS = (
     PlantedBug(
         "skip a gap without a notice",
         "core/inbox.py",
-        "self._context.emit_event(\n            GapNoticed(",
-        "str(\n            GapNoticed(",
+        "self._context.emit_event(notice)",
+        "str(notice)",
     ),
     PlantedBug(
         "give up a missing message at once",

@@ -95,9 +95,9 @@ class OwnCell(msgspec.Struct, array_like=True):
     source_kind: int | None = None  # Of a moved place that no client has written since.
     disk_tag: int | None = None  # See `overwrites.py`.
     is_restored: bool = False  # Of an emergency or a place: the host has put it back from a backup.
-    # With `seen_stamp`: that place's first stamp on a set clock, and its last ones.
-    sent_stamps: tuple[int, ...] = ()
+    sent_stamp: int | None = None  # With `seen_stamp`: that place's first stamp on a set clock.
     deleted_value: str | None = None  # Of a deletion: the place that it has deleted.
+    later_stamps: tuple[int, ...] = ()  # The last ones that have followed `sent_stamp`.
 
 
 def _get_unit_ms(kind: int) -> int:
@@ -108,17 +108,18 @@ def _inherit_place_stamps(own: OwnCell, old: OwnCell | None) -> None:
     if old is None or old.seen_stamp is None or is_other_place(old.value, own.value):
         own.seen_stamp = old.stamp if old else 0
     else:
-        own.seen_stamp, own.sent_stamps = old.seen_stamp, old.sent_stamps
+        own.seen_stamp, own.sent_stamp = old.seen_stamp, old.sent_stamp
+        own.later_stamps = old.later_stamps
     if old and own.value == DELETED_PLACE:
         own.deleted_value = old.deleted_value or old.value
 
 
 def _may_have_sent(own: OwnCell, stamp: int) -> bool:
     """A rolled-back disk has versions on both sides of the lost ones, so no range proves this."""
-    stamps = own.sent_stamps
-    return stamp in stamps or (
-        len(stamps) == MAX_SENT_STAMP_COUNT and stamps[0] < stamp < stamps[1]
-    )
+    if stamp == own.sent_stamp or stamp in own.later_stamps:
+        return True
+    is_full = len(own.later_stamps) == MAX_SENT_STAMP_COUNT
+    return is_full and (own.sent_stamp or 0) < stamp < own.later_stamps[0]
 
 
 class Owner:
@@ -148,7 +149,7 @@ class Owner:
             store.load_cell(Cell(self._address, int(kind), own.stamp, own.value))
             if (int(kind) == EMERGENCY or int(kind) in PLACE_KINDS) and self._is_restored:
                 # The lost disk has continued from this version, and may have replaced it.
-                own.is_restored, own.seen_stamp, own.sent_stamps = True, None, ()
+                own.is_restored, own.seen_stamp, own.sent_stamp = True, None, None
                 context.store_record(f"{OWN_KEY_PREFIX}{kind}", own)
 
     def get_cell(self, kind: int) -> Cell | None:
@@ -252,7 +253,7 @@ class Owner:
         """
         source_kind = PLACE_KINDS[DISPLACED_KINDS.index(displaced.kind)]
         source, (value, successor_stamp) = self._own.get(source_kind), displaced.value
-        if source is None or source.seen_stamp is None or not source.sent_stamps:
+        if source is None or source.seen_stamp is None or source.sent_stamp is None:
             return
         if source.deleted_value and have_same_id(source.deleted_value, value):
             return
@@ -262,7 +263,7 @@ class Owner:
             return
         source.seen_stamp = displaced.stamp
         self._context.store_record(f"{OWN_KEY_PREFIX}{source_kind}", source)
-        if (kind := self._find_target_kind(source_kind, source.sent_stamps[0], value)) is None:
+        if (kind := self._find_target_kind(source_kind, source.sent_stamp, value)) is None:
             return
         old = self._own.get(kind)
         stamp = max(self._clock.compute_stamp(now_us, SECOND_MS), old.stamp + 1 if old else 0)
@@ -476,10 +477,12 @@ class Owner:
 
     def _set_sent_stamp(self, own: OwnCell) -> bool:
         """Return whether `own` is a version of a place that this node could not send before."""
-        if own.seen_stamp is None or own.stamp in own.sent_stamps or not self._clock.is_set:
+        if own.seen_stamp is None or _may_have_sent(own, own.stamp) or not self._clock.is_set:
             return False
-        first, *others = *own.sent_stamps, own.stamp
-        own.sent_stamps = first, *others[1 - MAX_SENT_STAMP_COUNT :]
+        if own.sent_stamp is None:
+            own.sent_stamp, own.later_stamps = own.stamp, ()
+        else:
+            own.later_stamps = (*own.later_stamps, own.stamp)[-MAX_SENT_STAMP_COUNT:]
         return True
 
     def _add_time_receipt(self, kind: int) -> None:
