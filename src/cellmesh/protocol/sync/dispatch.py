@@ -229,6 +229,8 @@ class FrameDispatcher:
         neighbours, relay, sender = self._neighbours, self.relay, frame.origin.sender
         neighbour = neighbours.get(sender) or neighbours.note_frame(sender, margin_db, now_us)
         if isinstance(item, Route):
+            if self._backbone.route and self._backbone.route.root_rank == item.root_rank:
+                self._discovery.note_same_tree(sender)
             if self._backbone.note_route(sender, neighbour, item, now_us):
                 self.needs_review = True
             return
@@ -262,6 +264,7 @@ class FrameDispatcher:
             if not (is_local := self._is_local_turn(origin.sender)):
                 self._uplink.voucher.note_rows(rows, origin.sender)
             self._uplink.reporter.note_relayed_rows(len(rows))
+            self._discovery.note_relayed_rows(rows, now_us)
         else:
             self._uplink.note_rows(rows, frame.slot, now_us)
         new_rows = state.merge_rows(rows, now_us)

@@ -31,7 +31,7 @@ from cellmesh.protocol.sync.shutdown_notices import ShutdownNotices
 from cellmesh.protocol.sync.uplink import Uplink
 from cellmesh.protocol.sync.weak_readers import is_weak_reader
 from cellmesh.protocol.sync.window import BACKLOG_RECORD_COUNT, Window
-from cellmesh.protocol.wire.envelope import HIGH_SLOT_SIZE_BYTES
+from cellmesh.protocol.wire.envelope import HIGH_SLOT_SIZE_BYTES, read_sender
 from cellmesh.protocol.wire.frames import (
     CallMarker,
     Congestion,
@@ -209,6 +209,10 @@ class Gossip:
         if state.is_revoked:
             return False
         request_us = arrival_us - radio.airtime_us[len(payload)] - radio.turnaround_us
+        if self._discovery.may_be_at_boundary:
+            address = read_sender(payload)
+            if not state.directory.is_revoked(address):
+                self._discovery.note_sender(address, now_us)
         if (frame := self._framer.open_payload(request_us, payload)) is None:
             self._announcer.receive_refused_frame(payload, request_us, now_us)
             if not self._clock.is_set:  # A mesh is running, and this wall clock may be wrong.
@@ -301,13 +305,14 @@ class Gossip:
             state.note_clock(None, now_us)
         self._review_us = now_us + round(grid.lap_us * context.rng.uniform(0.5, 1))
         needs_lease, self._dispatcher.needs_lease = self._dispatcher.needs_lease, False
-        if (needs_lease or self._window.has_backlog(now_us)) and self._draw_lease(now_us):
+        needs_lease |= self._window.has_backlog(now_us)
+        if (needs_lease and self._draw_lease(now_us)) or self._discovery.is_at_boundary(now_us):
             self._backbone.renew_lease(now_us)
         self.uplink.review_parent(self._dispatcher.turn_us, now_us)
         self.uplink.review_evidence(now_us)
         self._backbone.choose_route(now_us)
         self._offers.relay_count = len(self._neighbours.list_relays(now_us))
-        self._announcer.relay_count = self._offers.relay_count
+        self._announcer.relay_count = self._discovery.relay_count = self._offers.relay_count
         self.uplink.confirmations.relay_count = self._offers.relay_count
         margins_db = self._backbone.list_repeater_margins(now_us)
         self._window.calls.margin_db = self.uplink.reporter.best_margin_db = max(
@@ -353,6 +358,16 @@ class Gossip:
         if self.relay is not None:
             self.relay.is_leaf, self.relay.is_provisional = is_quiet, backbone.is_provisional()
         self._records.relay = self._dispatcher.relay = self.relay
+        if self.relay is not None and self._discovery.is_at_boundary(now_us):
+            slot = grid.find_next_slot(now_us + self._clock.offset_us) + 1
+            self._plan_clock_turn(slot, now_us, self._discovery.draw_shared_slot(slot, now_us))
+
+    def _plan_clock_turn(self, first_slot: int, now_us: int, slot: int | None = None) -> None:
+        """By default take an idle colour. This node's own slots may all meet another group's."""
+        if Activity.CLOCK_TURN in self._slots or not self._budget.has_surplus(now_us):
+            return
+        if (slot := slot or self._turns.draw_idle_turn(first_slot, now_us)) is not None:
+            self._slots[Activity.CLOCK_TURN] = slot
 
     def _is_leaf(self, now_us: int) -> bool:
         return self._backbone.is_leaf(now_us)
@@ -404,6 +419,9 @@ class Gossip:
             frame = self._build_advertisement(slot, now_us)
         elif is_probe or activity is Activity.CLOCK_TURN:
             frame = self._framer.create_frame(slot, has_clock=True)
+            is_beacon = not is_probe and self.relay and self._discovery.is_at_boundary(now_us)
+            if is_beacon and (route := self._backbone.get_advertisement(now_us)) is not None:
+                frame.body.add_item(route)
         elif activity in (Activity.REPORT, Activity.EXTRA_REPORT):
             frame = uplink.build_report(slot, activity is Activity.EXTRA_REPORT, now_us)
             if frame and is_weak_reader(grid, self._neighbours, self._turns.links, now_us):
@@ -497,10 +515,13 @@ class Gossip:
 
         A radio without a parent already looks for one, and a pending record needs the airtime.
         """
+        if self._context.is_repeater:
+            if self._discovery.claim_repeater_probe(now_us):
+                self._plan_clock_turn(slot, now_us)
+            return False
         route = self._backbone.route
         is_due = (
-            not self._context.is_repeater
-            and route is not None
+            route is not None
             and route.parent is not None
             and not self._state.unacknowledged
             and self._budget.has_surplus(now_us)
@@ -520,8 +541,7 @@ class Gossip:
         if route is not None and self._context.rng.random() < 0.5 and frame.body.add_item(route):
             return frame
         # On another clock, all report slots may coincide with that group's turns.
-        if (turn := self._turns.draw_idle_turn(slot, now_us)) is not None:
-            self._slots[Activity.CLOCK_TURN] = turn
+        self._plan_clock_turn(slot, now_us)
         return self._framer.create_frame(slot, has_clock=True)
 
     def _needs_recruiting_report(self, now_us: int) -> bool:
