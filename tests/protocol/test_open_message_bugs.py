@@ -118,3 +118,19 @@ def test_message_waits_for_what_its_sender_has_recovered_of_two_lost_disks(ana, 
     assert sorted(set(kinds) - {"reset"}) == ["held", "missing", "second", "third"]
     assert "reset" in kinds[: kinds.index("third")]
     assert kinds[-1] == "third"
+
+
+def test_sender_claims_no_predecessor_that_an_earlier_loss_cell_has_evicted(ana, ben, ridge):
+    """The second loss cell does not prove that eviction to a new reader."""
+    _, retained = (ana.send_acknowledged_message("ben", text) for text in ("evicted", "retained"))
+    ana.wipe().send_acknowledged_message("cho", "new chain")
+    ana.merge_records(retained)
+    for _ in range(RING_SIZE):
+        ana.send_acknowledged_message("cho", "later")
+    snapshot = ana.take_snapshot()
+    ana.timeline.advance(60)
+    status = ana.write_status("lost")
+    ana.restart(snapshot).merge_records(status)
+    ben.receive_all(ana)
+    entries = ben.wait_with_relay(ridge, GAP_TIMEOUT_S, [ana])
+    assert [each.split()[0] for each in entries if each != "reset"] == ["gap", "retained"]

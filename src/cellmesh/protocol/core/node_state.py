@@ -521,6 +521,7 @@ class NodeState:
     def _write_loss(self, stamp: int, now_us: int) -> None:
         self._owner.report_loss(stamp, self._outbox.find_intact_stamp(stamp), now_us)
         self._apply_loss(self._context.address, now_us)
+        self._lower_intact_stamp(now_us)
 
     def _lower_intact_stamp(self, now_us: int) -> None:
         """Call this after an own message or loss cell is merged, which may disprove the value."""
@@ -587,11 +588,13 @@ class NodeState:
         self._gaps.skip_expired_holes(sender, now_us)
 
     def _apply_loss(self, sender: int, now_us: int) -> None:
-        """Evict what a new loss cell proves to be a whole ring behind."""
+        """A new loss cell changes which messages are provably a whole ring behind."""
+        self.store.reinstate_messages(sender)
         if message := next(iter(self.store.rings.get(sender, {}).values()), None):
             if sender == self._context.address:
                 self._outbox.trim_ring(message)
             else:
+                self._inbox.advance_cursor(sender, now_us)
                 self._evict_messages(sender, self.store.list_excess_messages(message), now_us)
 
     def _report_evictions(self, now_us: int) -> None:

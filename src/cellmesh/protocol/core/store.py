@@ -229,7 +229,7 @@ class RecordStore:
             return is_full and all(each.rank > record.rank for each in receipts.values())
         if record.link in self.rings.get(record.owner, {}):
             return False
-        held = self.list_messages(record.owner)
+        held = [each for each in self.list_messages(record.owner) if each.link != record.link]
         return any(is_ring_ahead(each, record) for each in held) or (
             len(held) >= RING_SIZE
             and record
@@ -267,6 +267,15 @@ class RecordStore:
         else:
             self._sent_us.pop(message.key, None)
             self.changes.append((message, None))
+
+    def reinstate_messages(self, sender: int) -> None:
+        """Move each retained message back into the ring unless the loss cell still evicts it."""
+        for message in list(self._retained.get(sender, {}).values()):
+            if not self.is_below_ring(message):
+                sent_us = self.get_created_us(message)
+                self._release_message(message)
+                self.insert_message(message)
+                self.note_created(message, sent_us)
 
     def add_receipt(self, receipt: Receipt) -> bool:
         """Return whether `receipt` is new."""
