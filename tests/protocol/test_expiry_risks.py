@@ -82,6 +82,21 @@ def test_radio_that_is_switched_on_calls_for_no_heartbeat(ridge, timeline):
     assert liveness.compute_gains(ridge.now_us)[10] < HEARTBEAT_GAIN
 
 
+def test_vouched_heartbeat_of_a_gone_owner_precedes_a_new_position(ridge):
+    coverage = Coverage(ridge.context, ridge.grid, ridge.state.store)
+    selector = RowSelector(ridge.context, ridge.grid, ridge.state, coverage)
+    now_us, tick = 1800 * SECOND_US, 60
+    ridge.state.note_alive([1, 9], now_us, now_us)
+    earlier, update = (
+        Row(1, Form.FIX, tick, Cell(1, POSITION, tick * TICK_MS - age_ms, (age_ms, 0)))
+        for age_ms in (1000, 0)
+    )
+    selector.note_rows([earlier], [earlier], 10, now_us)
+    selector.note_rows([update], [update], 0, now_us)
+    selector.note_rows([Row(9, Form.HEARTBEAT, tick)], (), 0, now_us)
+    assert selector.list_rows(1, now_us)[0][0].address == 9
+
+
 def test_first_position_of_a_late_owner_is_sent_more_often_than_an_update(ridge):
     """Every reader has that owner as gone, or without a position, until the row arrives."""
     coverage = Coverage(ridge.context, ridge.grid, ridge.state.store)

@@ -117,6 +117,21 @@ def test_neighbour_is_vouched_for_in_its_second_cycle_if_a_set_omits_it(ana, rel
     assert list_vouched_addresses(voucher, now_s) == []
 
 
+def test_two_overheard_sets_stand_for_an_early_one(ana):
+    clock, heard_us, address = ana.state.clock, ana.state.presence.heard_us, 10
+    voucher = Voucher(ana.context, clock, ana.state.presence)
+    voucher.note_neighbour(address)
+    heard_us[address] = 130 * SECOND_US
+    step = (heard_us[address] + clock.offset_us) // LIVENESS_STEP_US
+    voucher.note_set(LivenessSet(step, range(15), ((address, 0),)), 0, 200 * SECOND_US)
+    for time_s in (210, 220):
+        assert list_vouched_addresses(voucher, time_s) == [address]
+        item = LivenessSet(step, range(address, address + 1), ())
+        voucher.receive_vouched_set(item, time_s * SECOND_US)
+    assert list_vouched_addresses(voucher, 230) == []
+    assert list_vouched_addresses(voucher, 340) == [address]
+
+
 def test_radio_keeps_a_repeater_alive_that_no_other_node_hears(monkeypatch):
     mesh = start_valley(generate_valley(8, 2, duration_s=3000), settling_time_s=200)
     reader, owner = list_nodes(mesh, is_repeater=True)
