@@ -6,7 +6,7 @@
 Peer frames are 22 dB too weak for such a link. It received no turn of the relay that it recruited until after the reports.
 
 **Fix.** A radio that heard many repeaters, has heard none and under 8 frames in three laps, and holds evidence that is 7 minutes old, asks at full power in [the weak radios' window](bug-weak-owner-reported-gone.md).
-Any radio that hears the request, and a repeater, answers with the newest set that fits into one of the next two such windows. An overheard request or answer stands for a radio's own.
+Any radio that hears the request, and a repeater, answers with the newest set that fits, in half of the next four such windows. With a single answer, the truck of seed 3 received none in six exchanges. An overheard request or answer stands for a radio's own.
 
 **Bound.** 16 requests for each absence. If all repeaters fail, most radios still hear over 8 frames, and ask nothing.
 

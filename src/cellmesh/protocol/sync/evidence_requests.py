@@ -21,7 +21,7 @@ from cellmesh.protocol.wire.frames import LivenessSet
 MAX_REQUEST_COUNT = 16  # For each absence. At 3 dB, about one in five gets an answer through.
 BUSY_FRAME_COUNT = 8  # In the time of an absence. With as many, the repeaters have failed for all.
 SEND_PROBABILITY = 0.5  # In a window. Several radios may have the same request, or its answer.
-ANSWER_WINDOW_COUNT = 2
+ANSWER_WINDOW_COUNT = 4  # A request comes once in about so many, and most answers are lost.
 
 
 class EvidenceRequests:
@@ -84,7 +84,6 @@ class EvidenceRequests:
 
     def fill_window(self, body: FrameBody, now_us: int) -> None:
         if now_us < self._answer_deadline_us:
-            self._answer_deadline_us = DISTANT_PAST_US
             self._liveness.add_window_set(body, now_us)
         else:
             self._request_count -= 1
