@@ -21,3 +21,6 @@ A radio sent a bulletin's fragments in turn slots, where the relay's frame drown
 Bulletins now take a round's report slots where those are as long as a turn, which they are not with 640 nodes. **6 of 16 seeds still miss,** with up to 300 s.
 **Cost:** about five such frames in the first minute destroy the reports near their sender.
 `test_bulletin_takes_the_report_slots_where_those_are_as_long_as_a_turn` fails without it.
+
+A later redraw failed the test again. No repeater captured the first fragment in six attempts, and by then the sender's pacing allowed one in 30 s. One relay needs all parts, so a rotation of n fragments
+now counts as 1/n of a frame. On 24 random streams of that workload, nine in ten radios had the polygon after a mean of 62 s instead of 69, and after at most 130 instead of 150. **One stream of 24 still misses 120 s,** as before.
