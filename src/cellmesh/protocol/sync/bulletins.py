@@ -69,9 +69,12 @@ class BulletinUplink:
         return rng.sample(records, len(records))
 
     def choose_offset(self, record: Record, free_bits: int) -> int:
-        """Take a drawn record that exceeds its frame. Its fragments rotate, and count as one."""
+        """Take a drawn record that exceeds its frame. Its fragments rotate.
+
+        One relay has to capture them all, so a rotation counts as a fraction of one frame.
+        """
         offsets = list_offsets(self._context, record, free_bits)
-        self._repaid_us -= FRAME_INTERVAL_US - FRAME_INTERVAL_US // len(offsets)
+        self._repaid_us -= FRAME_INTERVAL_US - FRAME_INTERVAL_US // len(offsets) ** 2
         self._fragment_count += 1
         return offsets[self._fragment_count % len(offsets)]
 
