@@ -230,9 +230,10 @@ class Outbox:
         """Return the last stamp of a message whose predecessor is absent without proof.
 
         A lost disk's messages can rank between the two, so that readers see no full ring above it.
+        Readers have a timeout for a further link, which is to a recovered message.
         """
-        messages = filter(self._lacks_predecessor, self._ring.values())
-        return max((each.stamp for each in messages), default=None)
+        messages = (each._replace(links=each.links[:1]) for each in self._ring.values())
+        return max((each.stamp for each in filter(self._lacks_predecessor, messages)), default=None)
 
     def find_intact_stamp(self, max_stamp: int) -> int | None:
         """Return the highest stamp, up to `max_stamp`, up to which the ring is known to be whole.
