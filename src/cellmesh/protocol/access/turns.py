@@ -82,10 +82,12 @@ class TurnScheduler:
         turns = [each for each in turns if grid.get_colour(each) in colours]
         return self._context.rng.choice(turns) if turns else None
 
-    def is_turn_idle(self, slot: int) -> bool:
-        """Return whether no turn of the colour of `slot` was received in the last lap."""
-        colours = (turn % self._grid.colour_count for turn, _ in self._list_heard_turns(slot))
-        return self._grid.get_colour(slot) not in colours
+    def is_turn_idle(self, slot: int, relays: set[int]) -> bool:
+        """Return whether the colour of `slot` is not heard, and none of `relays` claims it."""
+        colours = [turn for turn, _ in self._list_heard_turns(slot)]
+        usages = filter(None, (self._neighbours[address].usage for address in relays))
+        colours += (usage.claims[0].colour for usage in usages)
+        return self._grid.get_colour(slot) not in (x % self._grid.colour_count for x in colours)
 
     def note_sent_turn(self, slot: int) -> None:
         self._sent_turns.append(self._grid.count_slots(SlotKind.TURN, slot))

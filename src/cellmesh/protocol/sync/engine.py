@@ -585,7 +585,9 @@ class Gossip:
         """Among many repeaters, a turn that seems idle is one whose senders collide here."""
         if slot == self._slots.get(Activity.TURN):
             return None
-        is_idle = self._turns.is_turn_idle(slot) and not self._liveness.has_many_repeaters
+        relays = self.notices.list_running_relays(now_us)
+        is_idle = len(relays.intersection(self.grid.repeaters)) <= MAX_SPARSE_COUNT
+        is_idle &= self._turns.is_turn_idle(slot, relays)
         frame = self._framer.create_frame(slot)
         return frame if self.notices.fill_frame(frame.body, is_idle, now_us) else None
 

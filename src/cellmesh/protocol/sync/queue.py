@@ -227,6 +227,9 @@ class GossipQueue:
             and self._is_lacked_by_peer(item)
         ]
 
+    def get_exposure(self, key: Key, default: float) -> float:
+        return self._items[key].exposure if key in self._items else default
+
     def is_urgent(self, key: Key) -> bool:
         return key in self._items and self._items[key].is_urgent
 

@@ -72,7 +72,7 @@ CELL_EXPOSURE = 2.0
 KIND_EXPOSURES = {END: 6.0, SITE: 4.0, MEMBER: 1.5, REVOCATION: 4.0}
 KIND_EXPOSURES |= dict.fromkeys(PLACE_KINDS, 3.5)  # A reader needs each fragment of a polygon.
 END_REPEAT_INTERVAL_US = SHUTDOWN_NOTICE_US // 3  # The first sends share their losses.
-END_SHARE = 0.5  # Of a turn: the most that new shutdown notices take ahead of messages.
+END_SHARE = 0.75  # Of a turn: the most that new shutdown notices take ahead of messages.
 OVERDUE_SHARE = 0.15  # Of any turn: the most that overdue evidence takes ahead of messages.
 # Shares of the room that is left, while rows are due. They are also the least that repair gets.
 MAIL_ANSWER_SHARE = 0.8
@@ -125,6 +125,7 @@ class Relay:
         self._sent_turns: deque[tuple[int, list[Key]]] = deque(maxlen=grid.colour_count)
         self._own_queued_us: dict[Key, int] = {}
         self._end_repeats_us: dict[Cell, int] = {}
+        self._end_exposures: dict[Record, float] = {}  # Of each of those, before its last repeat.
         self._turn_bits = 8 * grid.sizes_bytes[SlotKind.TURN]
         self._answer_budget_bits = ANSWER_CAPACITY_TURNS * self._turn_bits
         self._bulletin_budget = BulletinBudget(self._turn_bits)
@@ -302,7 +303,7 @@ class Relay:
         if update and state.has_pending_call:
             body.add_item(update)
         ends = [x for x in due_items if x.record != end and self._is_end_first(x)]
-        ends.sort(key=lambda item: item.exposure)
+        ends.sort(key=lambda item: item.exposure + self._end_exposures.get(item.record, 0))
         self._add_items(body, ends, round(body.free_bits * (1 - END_SHARE)))
 
     def add_bulletins(self, body: FrameBody, now_us: int) -> None:
@@ -511,8 +512,11 @@ class Relay:
             created_us = store.get_created_us(end)
             if store.get_record(end.key) != end or now_us >= created_us + SHUTDOWN_NOTICE_US:
                 del self._end_repeats_us[end]
+                self._end_exposures.pop(end, None)
             elif now_us >= due_us:
                 self._end_repeats_us[end] += END_REPEAT_INTERVAL_US
+                exposure = self.queue.get_exposure(end.key, CELL_EXPOSURE)
+                self._end_exposures[end] = self._end_exposures.get(end, 0) + exposure
                 for cell in (*list_last_texts(store, end), end):
                     self.queue.push_record(cell, CELL_EXPOSURE, now_us, now_us)
 

@@ -29,7 +29,7 @@ class _Notice:
     created_us: int
     copied_us: int  # When this node last heard it, or sent it in a frame of this module.
     is_relayed: bool = False  # A relay that keeps running has it.
-    is_heard: bool = False  # From another node.
+    copy_count: int = 0  # Those heard from other nodes.
     frame_count: int = 0
     skipped_count: int = 0  # The turn slots in which it was due, since `copied_us`.
 
@@ -55,7 +55,8 @@ class ShutdownNotices:
 
     def note_copy(self, record: Record, now_us: int) -> None:
         if notice := self._find_notice(record):
-            notice.copied_us, notice.skipped_count, notice.is_heard = now_us, 0, True
+            notice.copied_us, notice.skipped_count = now_us, 0
+            notice.copy_count += 1
 
     def note_echo(self, record: Record) -> None:
         if notice := self._find_notice(record):
@@ -75,6 +76,9 @@ class ShutdownNotices:
     def has_unrelayed_notices(self, now_us: int) -> bool:
         return not all(each.is_relayed for each in self._list_notices(now_us))
 
+    def list_running_relays(self, now_us: int) -> set[int]:
+        return self._neighbours.list_relays(now_us).keys() - self._notices.keys()
+
     def fill_frame(self, body: FrameBody, is_idle: bool, now_us: int) -> bool:
         """Take a turn slot; return whether to send `body`.
 
@@ -87,10 +91,12 @@ class ShutdownNotices:
         for notice in notices:
             notice.skipped_count += now_us >= notice.copied_us + self._grid.lap_us // speedup
         weight = speedup * max((each.skipped_count for each in notices), default=0)
-        if not weight or self._context.rng.random() * self._grid.owner_count >= weight:
+        running_count = self._grid.owner_count - len(self._notices) * (not self._state.is_ended)
+        if not weight or self._context.rng.random() * running_count >= weight:
             return False
         body.add_item(CallMarker())
-        notices.sort(key=lambda each: (each.end.owner != self._context.address, each.is_relayed))
+        address = self._context.address
+        notices.sort(key=lambda x: (x.end.owner != address, x.copy_count + x.frame_count))
         added = [each for each in notices if body.add_item(create_update(self._state, each.end))]
         for notice in notices:
             notice.skipped_count = 0
@@ -103,7 +109,7 @@ class ShutdownNotices:
     def _is_own_notice_unheard(self, now_us: int) -> bool:
         """Return whether every relay has had a turn without it. It is then worth a jammed one."""
         own = self._notices.get(self._context.address) if self._state.is_ended else None
-        return own is not None and not own.is_heard and now_us > own.created_us + self._grid.lap_us
+        return own is not None and not own.copy_count and now_us > own.created_us + self._grid.lap_us
 
     def _find_notice(self, record: Record) -> _Notice | None:
         notice = self._notices.get(record.owner)
