@@ -170,3 +170,48 @@ def test_clock_jump_during_a_stop_raises_no_cell_above_the_notice(ana, ben):
     ben.synchronize_clocks(ana)
     assert ben.receive_frame(ana, row_forms=[(ana, Form.FULL)])
     assert ben.view_owner(ana).has_shut_down
+
+
+@pytest.mark.parametrize("is_notice_first", [True, False])
+def test_message_of_the_next_boot_cancels_the_notice(ana, ben, timeline, is_notice_first):
+    ana.write_position(45)
+    ben.receive_all(ana)
+    timeline.advance(60)
+    ana.state.end_session(ana.now_us)
+    end = ana.get_cell(ana, END)
+    if is_notice_first:
+        ben.merge_records(end, age_s=0)
+    timeline.advance(12)
+    message_id = ana.restart().state.send_message("#all", "MAYDAY", ana.now_us, is_urgent=True)
+    ben.state.note_alive([ana.address], ben.now_us, ben.now_us)
+    ben.merge_records(ana.state.store.get_record(message_id), age_s=0)
+    ben.merge_records(end, age_s=12)
+    timeline.advance(1)
+    assert ben.view_owner(ana).state is not OwnerState.GONE
+    timeline.advance(1000)
+    view = ben.restart().view_owner(ana)
+    assert (view.state, view.has_shut_down) == (OwnerState.GONE, False)
+
+
+def test_message_from_just_before_the_notice_does_not_cancel_it(ana, ben, timeline):
+    message_id = ana.state.send_message("#all", "off shift", ana.now_us)
+    ana.state.end_session(ana.now_us)
+    timeline.advance(20)
+    ben.merge_records(ana.get_cell(ana, END), age_s=24)
+    ben.merge_records(ana.state.store.get_record(message_id), age_s=20)
+    assert ben.view_owner(ana).has_shut_down
+
+
+@pytest.mark.parametrize("has_unsent_cell", [True, False])
+def test_first_message_of_a_boot_brings_the_cancellation(ana, ben, timeline, has_unsent_cell):
+    ana.state.end_session(ana.now_us)
+    ben.merge_records(ana.get_cell(ana, END), age_s=0)
+    timeline.advance(2)
+    assert ben.view_owner(ana).has_shut_down
+    ana.restart()
+    if has_unsent_cell:
+        ana.write_position(45)
+    message_id = ana.state.send_message("#all", "MAYDAY", ana.now_us, is_urgent=True)
+    message = ana.state.store.get_record(message_id)
+    ben.merge_records(*ana.state.list_attachments(message), message, age_s=0)
+    assert not ben.view_owner(ana).has_shut_down

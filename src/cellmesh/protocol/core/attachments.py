@@ -1,16 +1,26 @@
 """What travels with a message, because its readers could not fetch it in time."""
 
 from cellmesh.protocol.core.recipients import FIRST_NAME_CODE, is_direct
-from cellmesh.protocol.core.records import FORK, LOSS, Cell, Message, Record
+from cellmesh.protocol.core.records import END, FORK, LOSS, Cell, Message, Record
 from cellmesh.protocol.core.store import RecordStore
 
 MAX_PREDECESSOR_COUNT = 8  # Each attached header adds about 8 bytes to every send.
+MAX_CANCELLATION_OFFSET_MS = 120_000  # A message is stamped only once its boot has a clock.
 
 
 def list_message_attachments(store: RecordStore, message: Message) -> tuple[Record, ...]:
     headers = _list_unsealed_headers(store, message)
     notices = (cell for each in (*headers, message) for cell in _list_loss_notices(store, each))
-    return *dict.fromkeys(notices), *headers
+    return *_list_end_cancellations(store, message), *dict.fromkeys(notices), *headers
+
+
+def _list_end_cancellations(store: RecordStore, message: Message) -> list[Cell]:
+    """A reader that has the first message of a boot must not report the shutdown before it."""
+    end = store.cells[END][message.owner]
+    if end is None or end.value is not None or message.session_id in dict(message.links):
+        return []
+    is_concurrent = abs(message.stamp - end.stamp) <= MAX_CANCELLATION_OFFSET_MS
+    return [end] if is_concurrent and min(end.stamp, message.stamp) >= 0 else []
 
 
 def _list_loss_notices(store: RecordStore, message: Message) -> list[Cell]:

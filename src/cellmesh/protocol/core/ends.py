@@ -24,7 +24,8 @@ from cellmesh.protocol.core.records import (
 from cellmesh.protocol.core.rows import TICK_MS
 from cellmesh.protocol.core.store import RecordStore
 
-END_MARGIN_US = 35 * SECOND_US  # A node stops within 30 s of its end, whose age is rounded.
+END_AGE_ERROR_US = 5 * SECOND_US  # Ages are rounded.
+END_MARGIN_US = 30 * SECOND_US + END_AGE_ERROR_US  # A node stops within 30 s of its end.
 CANCELLED_KEY_PREFIX = "cancelled-ends/"
 
 
@@ -105,11 +106,19 @@ class Ends:
         return end if heard_us <= end_us + END_MARGIN_US else None
 
     def note_evidence(self, address: int, heard_us: int) -> None:
-        """Store the cancellation of the owner's notice if `heard_us` proves a later boot."""
+        """Store the cancellation of the owner's notice if `heard_us` or a message proves a boot.
+
+        A stopping node still sends frames, but accepts no message. Stamps do not tell: it may
+        raise those of its pending messages.
+        """
         end = find_last_end(self._store, address)
         if end is None or end.stamp == self._cancelled_stamps.get(address):
             return
-        if heard_us > self._get_latest_time_us(end) + END_MARGIN_US:
+        end_us, messages = self._get_latest_time_us(end), self._store.rings.get(address, {})
+        if heard_us > end_us + END_MARGIN_US or any(
+            self._store.get_created_us(each) > end_us + END_AGE_ERROR_US
+            for each in messages.values()
+        ):
             self._cancelled_stamps[address] = end.stamp
             self._context.store_record(f"{CANCELLED_KEY_PREFIX}{address}", end.stamp)
 

@@ -213,6 +213,9 @@ class NodeState:
         if is_urgent:
             self._message_limit.spend_token((recipient, text), now_us)
         self.confirmed.note_message(message)
+        # The message may be all that leaves this boot, and too early to prove the boot by its age.
+        if now_us <= TICK_US and (end := self._owner.get_cell(END)) and end.value is not None:
+            self._owner.write_cell(END, None, now_us)
         self._report_evictions(now_us)
         self._update_unacknowledged()
         return message.id
@@ -572,6 +575,7 @@ class NodeState:
                 return
         merged = store.insert_message(message)
         store.note_created(message, sent_us)
+        self.presence.note_message(sender, now_us)
         if merged is not None:
             self._inbox.advance_cursor(sender, now_us)
             store.release_superseded_messages(merged)

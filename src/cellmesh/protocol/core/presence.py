@@ -114,6 +114,11 @@ class Presence:
             if time_us > heard_us[address] and address != self._context.address:
                 self._set_evidence(address, time_us, now_us)
 
+    def note_message(self, address: int, now_us: int) -> None:
+        """Take a stored message of that owner, which may be from the boot after its notice."""
+        if self._get_end(address) is not None:
+            self._review_owner(address, now_us)
+
     def note_downtime(self, downtime_us: int) -> None:
         """Continue the stored timeouts, given a bound of the time from the last sync to the boot.
 

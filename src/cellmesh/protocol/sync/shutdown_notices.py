@@ -109,7 +109,9 @@ class ShutdownNotices:
     def _is_own_notice_unheard(self, now_us: int) -> bool:
         """Return whether every relay has had a turn without it. It is then worth a jammed one."""
         own = self._notices.get(self._context.address) if self._state.is_ended else None
-        return own is not None and not own.copy_count and now_us > own.created_us + self._grid.lap_us
+        return (
+            own is not None and not own.copy_count and now_us > own.created_us + self._grid.lap_us
+        )
 
     def _find_notice(self, record: Record) -> _Notice | None:
         notice = self._notices.get(record.owner)
