@@ -19,16 +19,27 @@
 The cell now also has the stamp of the version that replaced it, the earliest that any reader knows, and the owner moves only what its present disk has replaced.
 That lets readers keep deleted places too, which the same tester needed: a new place that was deleted before it left erased the old one. So a lost disk now spreads up to 16 deleted places.
 
-**Still open.** If the owner never hears any other record of its lost disk, no node writes `LOSS`, and the place stays on the readers' disks unlisted
-(`test_place_of_a_wiped_owner_does_not_replace_an_unseen_one` without a status). It is also lost if all 16 cells are in use, or if the new disk creates, deletes and again creates a place in that cell before it hears anything
-(7 of 1,350 random histories): readers and the owner keep one replaced version for each cell.
-A deleted place can return if only a reader that missed the deletion is left, and until another reader's word arrives. A new reader shows a moved place as current.
+If the place was the lost disk's only record, no node wrote `LOSS`, and it stayed on the readers' disks unlisted. A reader now publishes it at once if another place has replaced it and the owner has booted, or returned, since its write.
+That spreads one needless record when a reader has missed both a deletion and such a boot (`test_place_of_a_wiped_owner_does_not_replace_an_unseen_one` without a status).
+
+**Still open.** Readers and the owner keep one replaced version for each cell.
+
+| Case | Test |
+|---|---|
+| The place is lost if the new disk creates, deletes and again creates a place in its cell before it hears anything (7 of 1,350 random histories), or if all 16 cells are in use | `test_unseen_places_outlast_the_deletion_of_a_new_one` |
+| A deleted place returns if a reader that missed the deletion reports first (seeds 330092, 1002981 and 1004785 with `--fire-day`, the last two with `--season`). Another reader's report deletes it again, unless that one has since seen the new place deleted. A new reader shows it as current | `test_deleted_place_stays_deleted_after_the_deletion_of_a_new_one` |
+
+| Option | Why not built |
+|---|---|
+| Two replaced versions for each cell | It moves the limit by one reuse, and doubles what each lost disk spreads |
+| One record for each replaced place, by its id | Each lost disk would spread every place that its owner ever deleted, since no reader knows which versions are of the new disk |
+| The owner waits for other readers' reports | A hazard is then missing for that long, and the reader that knows better may be away |
 
 ## After a rollback
 
 The same tester found a wrong answer that the fix had added. After a rollback that the owner cannot notice, editing or deleting the backup's place brought back one that the lost disk had created and deleted in that cell.
-The owner took each successor above its place's first stamp for its own, but a rolled-back disk has versions on both sides of the lost ones. It now stores the stamps that it has sent, the first and the last 31, and looks the successor up.
+The owner took each successor above its place's first stamp for its own, but a rolled-back disk has versions on both sides of the lost ones. It now stores the stamps that it has sent, the first and the last 32, and looks the successor up.
 
 That also made it safe to move a place that an edit or deletion of a *restored* or adopted place replaces, which had been lost. In 600 random histories, 239 of them with a restore, 3 lost a place before and 1 after, by the reuse above.
-It costs up to 290 bytes on the disk for each place. After more than 31 edits before the radio has caught up, the old rule applies.
+It costs up to 290 bytes on the disk for each place, in a new last field: our first version changed the type of an old one, and a model tester could not open its data. After more than 32 edits before the radio has caught up, the old rule applies.
 Tests: `test_deleting_a_restored_place_revives_no_deleted_one`, `test_editing_a_restored_place_replaces_no_unseen_one`.

@@ -7,7 +7,7 @@ import pytest
 
 from cellmesh.node.writes import PlaceWrite, StatusWrite
 from cellmesh.protocol.core.outbox import RESTORED_KEY
-from cellmesh.protocol.core.owner import MAX_SENT_STAMP_COUNT, Owner
+from cellmesh.protocol.core.owner import MAX_SENT_STAMP_COUNT, OWN_KEY_PREFIX, Owner
 from cellmesh.protocol.core.records import DISPLACED_KINDS, STATUS
 from cellmesh.protocol.places import PlaceValue, pack_place, unpack_place
 from cellmesh.protocol.values import PLACE_KINDS
@@ -46,10 +46,7 @@ def assert_places(expected, owner, *readers):
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-@pytest.mark.parametrize(
-    "has_status",
-    [True, pytest.param(False, marks=expect_miss("journal/bug-wiped-owner-replaces-place.md"))],
-)
+@pytest.mark.parametrize("has_status", [True, False])
 def test_place_of_a_wiped_owner_does_not_replace_an_unseen_one(ana, ben, has_status, is_restarted):
     """Without any other record of the lost disk, no node learns of the loss."""
     if has_status:
@@ -59,10 +56,7 @@ def test_place_of_a_wiped_owner_does_not_replace_an_unseen_one(ana, ben, has_sta
     if is_restarted:
         ana.restart()
         ben.restart()
-    exchange_records(ana, ben)
-    places = list_places(ben.view_owner(ana))
-    assert HELISPOT in places
-    check_limit([2 - len(places)], 0, 1)
+    assert_places([HAZARD, HELISPOT], ana, ben)
     assert_places([HAZARD, HELISPOT], ana.restart(), ben)
 
 
@@ -152,6 +146,21 @@ def test_place_whose_deletion_no_reader_saw_stays_deleted(
     assert_places([HELISPOT], ana, ben, cho)
 
 
+@expect_miss("journal/bug-wiped-owner-replaces-place.md")
+def test_deleted_place_stays_deleted_after_the_deletion_of_a_new_one(ana, ben, cho):
+    """One reader has missed the first deletion, and the other's report is of the second."""
+    ana.write_status("on scene")
+    write_place(ana, 0, HAZARD, ben, cho)
+    write_place(ana, 0, None, cho)
+    write_place(ana.wipe(), 0, HELISPOT, ben, cho)
+    write_place(ana, 0, None, cho)
+    exchange_records(ana, ben)
+    exchange_records(ana, cho, ben)
+    places = list_places(ben.view_owner(ana))
+    assert places in ([], [HAZARD])
+    check_limit([len(places)], 0, 1)
+
+
 def test_deletion_of_a_place_that_never_left_erases_no_unseen_one(ana, ben):
     ana.write_status("on scene")
     write_place(ana, 0, HAZARD, ben)
@@ -188,6 +197,17 @@ def test_editing_a_restored_place_replaces_no_unseen_one(ana, ben, is_known, edi
     for index in range(edit_count):
         write_place(ana, 0, edited := HAZARD._replace(note=str(index)), ben)
     assert_places([edited, SPRING], ana, ben)
+
+
+def test_owner_moves_a_place_whose_record_has_only_its_first_stamp(ana, ben):
+    ana.write_status("on scene")
+    write_place(ana, 0, HAZARD, ben)
+    write_place(ana.wipe(), 0, HELISPOT, ben)
+    records, key = ana.take_snapshot(), f"{OWN_KEY_PREFIX}{PLACE_KINDS[0]}"
+    fields = msgspec.msgpack.decode(records[key])[:17]
+    assert fields[15] == ana.get_cell(ana, PLACE_KINDS[0]).stamp
+    ana.restart(records | {key: msgspec.msgpack.encode(fields)})
+    assert_places([HAZARD, HELISPOT], ana, ben)
 
 
 def test_client_deletes_a_moved_place_for_good(ana, ben, cho):
