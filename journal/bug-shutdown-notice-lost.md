@@ -24,6 +24,8 @@ without its new session. `test_node_sends_soon_after_the_frame_that_sets_its_clo
 third also withheld the report while a known session was announced again; at a duty limit of 0.01 that lost 10 of 180
 notices, and now none.
 
+[Idle turns now carry notices too](shutdown-notice-spread.md).
+
 **Still open.** A node stops after 30 s, whether or not another has its notice. Readers then report it gone after 15
 minutes, as after a crash. The last three of the table were not traced. Under a duty limit of 0.01, this also hits 2 of 4
 radios that stop a minute after a restart: each boot starts without airtime, and the turns from which it takes the clock

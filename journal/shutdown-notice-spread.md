@@ -23,7 +23,7 @@ The script's late stop was no regression of a rule: in 1,080 such stops on 18 se
 
 Windows and report slots are full when a group stops, but in a mesh with few relays many turn slots are idle, and one holds seven notices. `sync/shutdown_notices.py` uses them, as call frames,
 so the wire format stays. A holder sends if no lasting relay has the notice, or if a relay that it hears has stopped. Its probability rises by 1 / owners with each idle slot, and a copy resets it.
-A node sends each notice three times at most, so a failing channel carries no more. Relays put new notices ahead of messages, in up to half a turn.
+A node sends each notice three times at most, so a failing channel carries no more. Relays put new notices ahead of messages, in up to three quarters of a turn.
 
 | Rejected | Why |
 |---|---|
@@ -43,5 +43,24 @@ of the owner does not report it in 120 s. *Mixed* stops one node, a quarter or 6
 | Also the notice first in every report, and a busy turn for an unheard own notice | | 4 |
 
 The rules of each row were measured only together. Reports with a missing last write stayed at 28% in the groups (304 and 303).
+
+In meshes of 30 to 70 nodes (2,364 stops in 90 groups, seeds from 352000), dozens of notices compete. The frames then kept repeating those that most nodes had, a relay's repeat after 40 s started again at the first ones,
+and the few survivors sent as seldom as if all were running.
+
+| | Late stops | Late (reader, stop) pairs of 43,300 | Missing last writes | Messages delivered in those 120 s |
+|---|---|---|---|---|
+| Before | 636 | 4,389 | 1,278 | 6,197 |
+| The rules above, with half a turn | 201 | 973 | 1,504 | 3,168 |
+| Rarest first, a probability by the survivors, three quarters of a turn, no claimed colours | 83 | 770 | 1,678 | 2,854 |
+
+**Cost.** For the two minutes after such a stop, the notices take the room of half of the routine messages, and of some last statuses, whose readers are told so. Calls for help still go first.
+Part of the rise in missing writes is stops that were not reported at all before.
+
+## Open
+
+Of the fault search's 35 seeds, 10 still failed before the last row's rules, all with 39 to 80 nodes. Any change redraws their collisions, so that overstates the gain. In them, 25 to 55 nodes stop at once, or radios' turns collide throughout
+in a mesh with 16 to 19 relays. Thirty seconds have about 40 slots, so some owners' frames all collide, and 50 notices fill seven turns at each hop.
+If three quarters of 100 radios stop, 14% of the pairs are late (32% before): `test_stop_of_three_quarters_of_a_hundred_radios_is_reported_in_two_minutes` is the expected failure.
+A set of stopped addresses would take a few bits for each, but it names no last write, and needs a rule for which boot it ends. We did not try it.
 
 **Tests:** tests/protocol/test_shutdown_notice_spread.py.
