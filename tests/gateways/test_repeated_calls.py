@@ -8,10 +8,10 @@ import pytest
 from meshtastic.protobuf.portnums_pb2 import PortNum
 from msgspec.structs import replace
 
-from cellmesh.client.model import Call, LateCells
+from cellmesh.client.model import Call, LateCells, Telemetry
 from cellmesh.gateways.meshtastic.schema import ONLY_NODES_CONFIG_ID
 from cellmesh.gateways.presentation import map_late_calls
-from tests.support.gateways import run_gateway
+from tests.support.gateways import get_json, read_page_radios, run_gateway
 from tests.support.live_mesh import LiveMesh, wait_until
 from tests.support.meshtastic_client import Error, open_client
 from tests.support.mqtt_client import MqttClient
@@ -291,3 +291,53 @@ def test_omitted_call_ends_but_a_lost_one_stays_active(stub_node, broker):
         assert read_alert(client).endswith("It has made another call.")
         mqtt_client.wait_for_json("nodes/ana/calls/7-21", active=False)
         mqtt_client.wait_for_json("nodes/ana/calls/7-20", active=True)
+
+
+@pytest.mark.parametrize("other_session", [6, 7])
+def test_call_that_a_restored_node_lacks_is_not_taken_for_an_omitted_one(
+    stub_node, broker, other_session
+):
+    def set_other_call(sequence):
+        """The node lists only this ended call, and has omitted older ones."""
+        call = Call(f"{other_session}-{sequence}", f"other {sequence}", False)
+        view = replace(original, calls=(call,), omitted_call_count=2)
+        stub_node.set_view(add_emergency(view, sequence, "", active=False))
+        wait_until(lambda: call.text in str(list_page_alarms()))
+        mqtt_client.wait_for_json(f"nodes/ana/calls/{call.call_id}")
+        server.wait_for_chat(call.text)
+
+    def list_page_alarms():
+        alarms = get_json(web_gateway, "/api/events")["alarms"]
+        return [(each["text"], each["ended_at"] is None) for each in alarms]
+
+    def wait_for_page_poll():
+        """Only a poll ends an unlisted call. The first one may precede the change."""
+        for battery_percent in (1, 2):
+            telemetry = replace(original.telemetry, value=Telemetry(battery_percent, 0))
+            stub_node.views[2] = replace(stub_node.views[2], telemetry=telemetry)
+            wait_until(
+                lambda x=battery_percent: (
+                    read_page_radios(web_gateway)["ben"]["battery_percent"] == x
+                )
+            )
+
+    original = stub_node.views[1]
+    with (
+        run_gateway("web", stub_node.data_directory, "base") as web_gateway,
+        connect_all_clients(stub_node, broker) as (server, mqtt_client, client),
+    ):
+        stub_node.set_view(add_emergency(original, 40, "trapped"))
+        read_alert(client)
+        mqtt_client.wait_for_json("nodes/ana/calls/7-40", active=True)
+        wait_until(lambda: list_tak_texts(server) and list_page_alarms())
+
+        set_other_call(19)  # As in the backup.
+        wait_for_page_poll()
+        assert ("trapped", True) in list_page_alarms()
+        assert mqtt_client.wait_for_json("nodes/ana/calls/7-40")["active"]
+        assert not any('"trapped" of ana has ended' in each for each in server.list_chat_texts())
+        assert read_alert(client).endswith("It has made another call.")
+
+        set_other_call(60)
+        wait_until(lambda: ("trapped", False) in list_page_alarms())
+        mqtt_client.wait_for_json("nodes/ana/calls/7-40", active=False)

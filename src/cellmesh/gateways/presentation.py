@@ -3,7 +3,7 @@
 import math
 import re
 import time
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Mapping
 from itertools import takewhile
 from statistics import fmean
 from typing import Protocol, TypeVar
@@ -18,6 +18,7 @@ from cellmesh.client.model import (
     Place,
     Position,
 )
+from cellmesh.client.places import get_version_order
 
 # C0 and C1 controls, and the two code points that XML 1.0 excludes.
 CONTROL_CHARACTER_PATTERN = re.compile("[\x00-\x1f\x7f-\x9f\ufffe\uffff]")
@@ -100,15 +101,33 @@ def get_emergency_cell(view: NodeView) -> Cell[Emergency] | None:
     return (view.last_known and view.last_known.emergency) or view.emergency
 
 
-def list_omitted_call_ids(view: NodeView, known_ids: Iterable[str]) -> list[str]:
-    """Return those of `known_ids`, which are in the order of arrival, that have ended unlisted.
+def list_omitted_call_ids(
+    view: NodeView, known_orders: Mapping[str, tuple[int, int] | None]
+) -> list[str]:
+    """Return the known calls that have ended unlisted.
 
-    A node omits only a radio's oldest calls, and only ended ones. It may have lost any other.
+    `known_orders` is in the order of arrival. It has the `get_version_order` of the cell in which
+    each call was seen, if any.
+
+    A node omits only a radio's oldest calls, and only ended ones. It may have lost any other, and
+    a restored one may lack all that followed its backup, so it must also hold a later write.
     """
     if not view.omitted_call_count:
         return []
-    listed_ids = {call.call_id for call in view.calls}
-    return list(takewhile(lambda call_id: call_id not in listed_ids, known_ids))
+    listed_ids, cell = {call.call_id for call in view.calls}, get_emergency_cell(view)
+    return [
+        call_id
+        for call_id in takewhile(lambda each: each not in listed_ids, known_orders)
+        if any(_is_later_in_boot(each, call_id) for each in listed_ids)
+        or (cell and (order := known_orders[call_id]) and get_version_order(cell.version) > order)
+    ]
+
+
+def _is_later_in_boot(call_id: str, other_id: str) -> bool:
+    """A call's ID is its owner's session and a number."""
+    session, _, number = call_id.rpartition("-")
+    other_session, _, other_number = other_id.rpartition("-")
+    return session == other_session and int(number) > int(other_number)
 
 
 def map_late_calls(view: NodeView, known_ids: Container[str]) -> dict[str, str]:

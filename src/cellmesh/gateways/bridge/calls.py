@@ -33,7 +33,8 @@ class CallTracker:
         """Only the node's word ends a call: it may have lost one that it does not list."""
         with self._feed.lock:
             alerts = self._get_alerts(view.address)
-            omitted_ids = list_omitted_call_ids(view, alerts)
+            orders = {k: v.version and get_version_order(v.version) for k, v in alerts.items()}
+            omitted_ids = list_omitted_call_ids(view, orders)
             next_ids = map_late_calls(view, alerts)
             for call in view.calls:
                 alert = _update_alert(alerts.pop(call.call_id, None), view, call, position)

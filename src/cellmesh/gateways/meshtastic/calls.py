@@ -6,10 +6,12 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from cellmesh.client.model import Call, NodeView
+from cellmesh.client.places import get_version_order
 from cellmesh.gateways.presentation import (
     LATE_CALL_TEXT,
     NOTICE_PREFIX,
     format_position,
+    get_emergency_cell,
     list_omitted_call_ids,
     map_late_calls,
 )
@@ -36,13 +38,18 @@ class CallReporter:
 
     def __init__(self) -> None:
         self._calls = defaultdict[int, dict[str, Call]](dict)  # As reported, by address and ID.
+        # By address and ID: the order of the last cell in which each was active.
+        self._orders: dict[tuple[int, str], tuple[int, int]] = {}
         # For each call of the node itself: the bytes that the client had sent before it knew.
         self._input_sizes: dict[str, int] = {}
 
     def generate_notices(self, view: NodeView, read_keys: frozenset[str]) -> Iterator[CallNotice]:
         """Each counts as sent once the next is requested. Earlier clients got `read_keys`."""
         reported = self._calls[view.address]
-        calls = [Call(k, reported[k].text, False) for k in list_omitted_call_ids(view, reported)]
+        if (cell := get_emergency_cell(view)) and cell.value.active and cell.value.call_id:
+            self._orders[view.address, cell.value.call_id] = get_version_order(cell.version)
+        orders = {call_id: self._orders.get((view.address, call_id)) for call_id in reported}
+        calls = [Call(k, reported[k].text, False) for k in list_omitted_call_ids(view, orders)]
         for call in view.calls:  # A node that has lost its disk may list an ended call as active.
             end_key = get_call_key(view.address, call.call_id, False)
             earlier = reported.get(call.call_id)

@@ -8,7 +8,7 @@ from collections import defaultdict
 from msgspec.structs import replace
 
 from cellmesh.client.model import Call, NodeView
-from cellmesh.gateways.presentation import get_emergency_cell, map_late_calls
+from cellmesh.gateways.presentation import get_emergency_cell, list_omitted_call_ids, map_late_calls
 from cellmesh.gateways.web.incident.event_index import EventIndex
 from cellmesh.gateways.web.incident.records import Event, get_order
 from cellmesh.gateways.web.radio_record import Sighting
@@ -34,17 +34,17 @@ class CallRecorder:
         if not (is_polled and view.address in self._keys):
             return
         call_ids = {call.call_id for call in view.calls}
-        # A node omits a radio's oldest calls, and only ended ones. It may have lost any other.
-        is_omitted = view.omitted_call_count > 0
-        for call_id, key in self._keys[view.address].items():
-            event, is_listed = self._index.events[key], call_id in call_ids
-            is_omitted = is_omitted and not is_listed
+        events = {k: self._index.events[key] for k, key in self._keys[view.address].items()}
+        orders = {k: each.version if any(each.version) else None for k, each in events.items()}
+        omitted_ids = set(list_omitted_call_ids(view, orders))
+        for call_id, event in events.items():
+            is_listed, is_omitted = call_id in call_ids, call_id in omitted_ids
             if is_omitted or (not is_listed and _is_converted_call_replaced(event, view)):
                 self._index.put_event(replace(event, ended_at=event.ended_at or time.time()))
             elif event.is_active_emergency() or event.is_unacknowledged():
                 self._index.put_event(_update_position(event, sighting))
             if not is_listed:
-                self.listed_keys.discard(key)
+                self.listed_keys.discard(event.key)
 
     def _record_call(
         self,
@@ -74,8 +74,10 @@ class CallRecorder:
             event = replace(new_event, key=key, written_at=event.written_at, is_reopened=True)
         cell = get_emergency_cell(view)
         is_in_cell = cell is not None and cell.value.call_id == call.call_id
-        if cell and is_in_cell and cell.value.active and event.written_at is None:
-            event = replace(event, written_at=written_at and min(written_at, event.seen_at))
+        if cell and is_in_cell and cell.value.active:
+            event = replace(event, version=max(event.version, get_order(cell.version)))
+            if event.written_at is None:
+                event = replace(event, written_at=written_at and min(written_at, event.seen_at))
         keys[call.call_id] = event.key
         self._index.put_event(event)
         if event.is_active_emergency():
