@@ -7,11 +7,15 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
+from cellmesh.client import NodeClient
 from cellmesh.client.model import Cell, Position, Version
 from tests.support.browser import open_page
-from tests.support.gateways import get_json, open_node_page, run_gateway
+from tests.support.gateways import get_json, open_node_page, run_gateway, send_page_message
 from tests.support.live_mesh import LiveMesh, wait_until
+from tests.support.scripted_servers import ScriptedTakServer
+from tests.support.servers import BridgeGateway
 from tests.support.stub_node import add_emergency, remove_cells
+from tests.support.tak_user import format_event
 
 VIEWPORTS = [{"width": w, "height": h} for w, h in ((1500, 900), (360, 640), (640, 320))]
 # Runs a click in the task that adds a row, so no timer of the page can precede it.
@@ -243,3 +247,30 @@ def test_node_that_lists_no_calls_is_not_shown_as_live(browser, stub_node):
         assert "earlier release" in page.locator("#connection-banner").text_content()
         stub_node.has_call_ids = True
         expect(page.locator("#connection-banner")).to_be_hidden()
+
+
+def test_urgent_message_of_another_client_of_the_same_node_raises_an_alarm(browser, stub_node):
+    alert = format_event("u-9-1-1", "b-a-o-tbl", "<emergency>Dana</emergency>", (39.5, -121.5))
+    with NodeClient(stub_node.data_directory, "base") as node:
+        node.send_message("#all", "before the gateway", urgent=True)
+        node.send_message("#all", "routine")
+    with (
+        open_node_page(browser, stub_node.data_directory, "base") as page,
+        ScriptedTakServer() as server,
+        BridgeGateway("tak", stub_node.data_directory, "base", server.url),
+    ):
+        page.get_by_label("Urgent").check()
+        send_page_message(page, "#all", "from the page")
+        wait_until(lambda: len(stub_node.sent_messages) == 3)
+        server.accept_connection()
+        server.send_events(alert)
+        wait_until(lambda: len(stub_node.sent_messages) == 4)
+        stub_node.deliver_message(1, "#all", "last", urgent=True)
+        wait_until(lambda: "last" in list_unacknowledged_texts(page))
+        expected_texts = ["before the gateway", stub_node.sent_messages[3].text, "last"]
+        assert list_unacknowledged_texts(page) == expected_texts
+        page.locator("#alarm-list li", has_text="Dana").get_by_text("Acknowledge").click()
+        wait_until(lambda: len(list_unacknowledged_texts(page)) == 2)
+    stub_node.set_message_state(3, "acknowledged")
+    with open_node_page(browser, stub_node.data_directory, "base") as page:
+        assert list_unacknowledged_texts(page) == ["before the gateway", "last"]

@@ -1,5 +1,6 @@
 """A message or a notice, as the page lists it."""
 
+import re
 from typing import Literal
 
 from msgspec import Struct
@@ -13,6 +14,8 @@ from cellmesh.client.model import (
     SentMessage,
 )
 from cellmesh.gateways.presentation import describe_delay, describe_gap, get_inbox_key
+
+PAGE_KEY_PATTERN = re.compile(r"\d+-\d+-\d+-\d+")  # The idempotency keys of static/outbox.js.
 
 
 class MessageEntry(Struct, frozen=True):
@@ -34,6 +37,11 @@ class MessageEntry(Struct, frozen=True):
 
     def is_outgoing(self) -> bool:
         return self.state not in ("received", "gap", "reset")
+
+    def is_urgent_from_other_client(self) -> bool:
+        """Return whether the node sent it as urgent, but not for a page: for a TAK user, say."""
+        is_from_page = PAGE_KEY_PATTERN.fullmatch(self.idempotency_key or "")
+        return self.urgent and self.is_outgoing() and not is_from_page
 
     def is_unfinished(self) -> bool:
         needs_delivery = self.confirmation is not None or not self.recipient.startswith("#")

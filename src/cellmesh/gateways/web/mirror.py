@@ -359,7 +359,9 @@ class NodeMirror(NodeFollower):
             write_state_file(self._entries_path, StoredEntries(entries))
 
     def _add_entry(self, entry: MessageEntry) -> None:
-        if entry != self._entries_by_key.get(entry.key):
+        if entry != (previous := self._entries_by_key.get(entry.key)):
+            if previous is None and entry.is_urgent_from_other_client():
+                self.incident_log.record_sent_message(entry, self.locator.address)
             self._index_entry(entry)
             self.incident_log.store.add_message(entry)
 

@@ -26,6 +26,7 @@ from cellmesh.gateways.web.incident.records import (
     get_order,
 )
 from cellmesh.gateways.web.incident.store import IncidentStore
+from cellmesh.gateways.web.message_entry import MessageEntry
 from cellmesh.gateways.web.radio_record import Sighting
 
 RECENT_EVENT_COUNT = 200
@@ -136,20 +137,21 @@ class IncidentLog:
                 self.store.add_name(address, name)
 
     def record_message(self, message: InboxMessage) -> None:
-        with self._lock:
-            if message.urgent and message.message_id not in self._index.events:
-                fields = (message.sender, message.received_at, message.text, message.sent_at)
-                event = Event(message.message_id, "urgent_message", *fields, message.position)
-                self._index.put_event(replace(event, address=message.sender_address))
+        if message.urgent:
+            fields = (message.sender, message.received_at, message.text, message.sent_at)
+            event = Event(message.message_id, "urgent_message", *fields, message.position)
+            self._add_new_event(replace(event, address=message.sender_address))
+
+    def record_sent_message(self, entry: MessageEntry, own_address: int) -> None:
+        """Raise an alarm for it. The node's position need not be its author's."""
+        fields = (entry.sender, entry.timestamp, entry.text, entry.sent_at)
+        self._add_new_event(Event(entry.key, "urgent_message", *fields, address=own_address))
 
     def record_place(self, change: LoggedPlace) -> None:
         kind: EventKind = "place_deleted" if change.is_deleted else "place"
         key, place = change.change_key, change.place
         fields = (change.owner, time.time(), place.name, change.written_at, compute_centre(place))
-        with self._lock:
-            if key not in self._index.events:
-                order = get_order(change.version)
-                self._index.put_event(Event(key, kind, *fields, order, place=place))
+        self._add_new_event(Event(key, kind, *fields, get_order(change.version), place=place))
 
     def record_roster_change(self, name: str, change: RosterChange) -> None:
         event = Event(secrets.token_hex(8), "roster", name, time.time())
@@ -185,6 +187,11 @@ class IncidentLog:
             self._record_presence(sighting)
             if position is not None and position.version == sighting.position_version:
                 self._record_fix(sighting, get_write_time(position))
+
+    def _add_new_event(self, event: Event) -> None:
+        with self._lock:
+            if event.key not in self._index.events:
+                self._index.put_event(event)
 
     def _record_name(self, view: NodeView) -> None:
         """A node calls a new radio by its address until it has the name."""

@@ -7,6 +7,7 @@ import { StoredValue, takeStoredValues } from "./stored-value.js";
 const REPLACED_DISK_WARNING = "Your radio has lost its records, so a retry may send it twice.";
 
 // `crypto.randomUUID` is undefined on plain HTTP, except on loopback.
+// By this form, message_entry.py knows which urgent messages need no alarm.
 const createIdempotencyKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 const normalizeSpaces = (text) => text.trim().replace(/\s+/g, " ");
 const isSameMessage = (a, b) =>
