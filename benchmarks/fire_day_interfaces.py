@@ -11,6 +11,7 @@ from pubsub import pub
 
 from tests.support.browser import launch_browser
 from tests.support.gateways import (
+    accept_dialog,
     open_node_page,
     run_gateway,
     run_meshtastic_cli,
@@ -156,8 +157,8 @@ class Page:
         send_page_message(self._page, "#all", text)
 
     def raise_emergency(self, text):
-        self._page.once("dialog", lambda dialog: dialog.accept(text))
         self._page.locator("#own-emergency").click()
+        accept_dialog(self._page, text)
 
     def send_order(self, text):
         self._page.locator("#confirm").check()

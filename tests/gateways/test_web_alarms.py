@@ -9,6 +9,7 @@ from playwright.sync_api import expect
 from cellmesh.client.model import Cell, Confirmation, LateCells, Position, Version
 from tests.support.browser import open_page
 from tests.support.gateways import (
+    accept_dialog,
     get_json,
     open_node_page,
     run_gateway,
@@ -107,8 +108,8 @@ def test_emergency_of_dead_radio_stays_until_dismissed(browser, stub_node):
         assert properties["emergency"] == "leg broken"
         assert "ana: EMERGENCY leg broken; gone" in send_request(gateway, "/export.gpx")[1]
         stub_node.set_view(replace(gone, last_known=LateCells(emergency=ana.emergency)))
-        page.once("dialog", lambda dialog: dialog.accept())
         page.get_by_role("button", name="Dismiss").click()
+        accept_dialog(page)
         expect(page.locator("#alarm-banner")).to_be_hidden()
         expect_signals(page, is_sounding=False, has_marker=False)
 
@@ -174,23 +175,36 @@ def test_live_emergency_and_order_reach_two_coordinators(browser, tmp_path):
 
 
 def test_page_raises_and_clears_its_own_emergency(browser, tmp_path):
-    prompts = []
-
-    def answer_dialog(dialog):
-        prompts.append((dialog.message, dialog.default_value))
-        dialog.accept("x" * 41 if len(prompts) == 1 else "trapped")
-
     with (
         LiveMesh(tmp_path) as mesh,
         mesh.connect("ben") as ben,
         open_node_page(browser, mesh.data_directory, "ana") as page,
     ):
-        page.on("dialog", answer_dialog)
         page.get_by_role("button", name="SOS").click()
+        accept_dialog(page, "x" * 41)
+        expect(page.get_by_role("dialog")).to_contain_text("41 bytes")
+        expect(page.get_by_role("dialog").get_by_role("textbox")).to_have_value("x" * 41)
+        accept_dialog(page, "trapped")
         expect(page.locator("#own-emergency")).to_have_text("Clear SOS")
-        assert "41 bytes" in prompts[1][0]
-        assert prompts[1][1] == "x" * 41
         assert wait_until(lambda: ben.get_node("ana").emergency).value.text == "trapped"
         page.get_by_role("button", name="Clear SOS").click()
+        accept_dialog(page)
         expect(page.locator("#own-emergency")).to_have_text("SOS")
         wait_until(lambda: not ben.get_node("ana").emergency.value.active)
+
+
+def test_call_sounds_while_a_dialog_is_open(browser, stub_node):
+    with (
+        run_gateway("web", stub_node.data_directory, "base") as gateway,
+        open_probed_page(browser, gateway) as page,
+    ):
+        page.route("**/api/emergency", lambda route: route.fulfill(status=503, body="down"))
+        page.get_by_role("button", name="SOS").click()
+        assert page.get_by_role("dialog").count() == 1
+        accept_dialog(page, "help")
+        expect(page.get_by_role("dialog")).to_contain_text("Not confirmed")
+        stub_node.set_view(add_emergency(stub_node.views[1], 1, "two trapped"))
+        expect(page.locator("#alarm-list .new span")).to_have_text("two trapped")
+        expect_signals(page, is_sounding=True, has_marker=True)
+        page.keyboard.press("Escape")
+        expect(page.get_by_role("dialog")).to_have_count(0)

@@ -10,7 +10,13 @@ from playwright.sync_api import expect
 from cellmesh.client import NodeClient
 from cellmesh.client.model import Cell, Position, Version
 from tests.support.browser import open_page
-from tests.support.gateways import get_json, open_node_page, run_gateway, send_page_message
+from tests.support.gateways import (
+    accept_dialog,
+    get_json,
+    open_node_page,
+    run_gateway,
+    send_page_message,
+)
 from tests.support.live_mesh import LiveMesh, wait_until
 from tests.support.scripted_servers import ScriptedTakServer
 from tests.support.servers import BridgeGateway
@@ -67,9 +73,7 @@ def test_repeated_call_and_call_that_ended_unseen_raise_alarms(browser, tmp_path
 @pytest.mark.parametrize("viewport", VIEWPORTS)
 def test_repeated_acknowledgement_dismisses_nothing(browser, stub_node, viewport):
     stub_node.set_view(remove_cells(add_emergency(stub_node.views[1], 1, "help"), "gone", 960))
-    questions = []
     with open_node_page(browser, stub_node.data_directory, "base", viewport=viewport) as page:
-        page.once("dialog", lambda dialog: (questions.append(dialog.message), dialog.dismiss()))
         acknowledge, dismiss = (
             page.get_by_role("button", name=n) for n in ("Acknowledge", "Dismiss")
         )
@@ -79,9 +83,11 @@ def test_repeated_acknowledgement_dismisses_nothing(browser, stub_node, viewport
         expect(dismiss).to_be_enabled()
         page.keyboard.press("Enter")
         page.mouse.click(*centre)
-        assert questions == []
+        assert page.get_by_role("dialog").count() == 0
         dismiss.click()
-        assert 'ana ("help")' in questions[0]
+        assert 'ana ("help")' in page.get_by_role("dialog").text_content()
+        page.keyboard.press("Enter")  # Cancel has the focus.
+        expect(page.get_by_role("dialog")).to_have_count(0)
         page.reload()
         expect(dismiss).to_be_visible()
 
@@ -123,8 +129,8 @@ def test_banner_follows_the_position_and_states_its_age(browser, stub_node):
 def test_own_call_shows_whether_another_radio_has_it(browser, tmp_path):
     with LiveMesh(tmp_path) as mesh, open_node_page(browser, mesh.data_directory, "ana") as page:
         mesh.run_drill("partition", "ana")
-        page.once("dialog", lambda dialog: dialog.accept("trapped"))
         page.get_by_role("button", name="SOS").click()
+        accept_dialog(page, "trapped")
         page.get_by_role("button", name="Acknowledge").click()
         details = page.locator("#alarm-list small")
         expect(details).to_contain_text("no other radio has it yet · siren silenced")
@@ -149,20 +155,15 @@ def test_clear_ends_only_the_call_that_the_page_showed(browser, tmp_path):
         mesh.connect("ana") as ana,
         open_node_page(browser, mesh.data_directory, "ana") as page,
     ):
-        messages = []
-
-        def answer_dialog(dialog):
-            if not messages:
-                ana.set_emergency("two trapped")
-            messages.append(dialog.message)
-            dialog.accept()
-
         ana.set_emergency("flat tyre")
-        page.on("dialog", answer_dialog)
+        page.get_by_role("button", name="Clear SOS").click()
+        ana.set_emergency("two trapped")
+        expect(page.locator("#alarm-list")).to_contain_text("two trapped")
+        assert '"flat tyre"' in page.get_by_role("dialog").text_content()
         with page.expect_response("**/api/emergency") as response:
-            page.get_by_role("button", name="Clear SOS").click()
+            accept_dialog(page)
         assert response.value.status == 400
-        assert '"flat tyre"' in messages[0]
+        expect(page.get_by_role("dialog")).to_contain_text("Refused")
         assert ana.get_node("ana").emergency.value.text == "two trapped"
 
 
@@ -236,8 +237,8 @@ def test_wiped_radio_clears_the_call_that_it_has_adopted(browser, tmp_path):
         expect(page.locator("#connection-banner")).to_be_hidden()
         with mesh.connect("ana") as ana:
             wait_until(lambda: ana.get_node("ana").calls)
-        page.once("dialog", lambda dialog: dialog.accept())
         page.get_by_role("button", name="Clear SOS").click()
+        accept_dialog(page)
         expect(page.locator("#alarm-list li")).to_have_text([re.compile("trapped.*since cleared")])
 
 

@@ -8,7 +8,7 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.gateways.test_web_server import JSON_HEADERS
-from tests.support.gateways import open_node_page, run_gateway, send_request
+from tests.support.gateways import accept_dialog, open_node_page, run_gateway, send_request
 from tests.support.live_mesh import LiveMesh
 
 TOKEN = "0123456789abcdef"  # With it, a closed connection passes the access check.
@@ -60,9 +60,9 @@ def test_deletion_follows_an_edit_that_the_page_has_not_listed_yet(browser, tmp_
         page.get_by_role("button", name="Edit").click()
         page.get_by_label("Note").fill("new")
         page.get_by_role("button", name="Publish").click()
-        page.once("dialog", lambda dialog: dialog.accept())
+        page.get_by_role("button", name="Delete").click()
         with page.expect_response("**/api/places/delete") as response:
-            page.get_by_role("button", name="Delete").click()
+            accept_dialog(page)
         assert (response.value.status, ana.list_places()) == (200, [])
 
 
@@ -72,15 +72,12 @@ def test_deletion_spares_a_place_that_changed_during_the_question(browser, tmp_p
         mesh.connect("ana") as ana,
         open_node_page(browser, mesh.data_directory, "ana") as page,
     ):
-
-        def answer_dialog(dialog):
-            ana.set_place("Snag", [(39.38, -121.02)], note="new")
-            dialog.accept()
-
         ana.set_place("Snag", [(39.37, -121.02)])
         page.get_by_role("tab", name="Places").click()
         page.locator("#radio-list button").click()
-        page.once("dialog", answer_dialog)
         page.get_by_role("button", name="Delete").click()
+        ana.set_place("Snag", [(39.38, -121.02)], note="new")
+        expect(page.locator("#place-fields")).to_contain_text("new")
+        accept_dialog(page)
         expect(page.locator("#place-error")).to_contain_text("the place has changed")
         assert [each.place.note for each in ana.list_places()] == ["new"]

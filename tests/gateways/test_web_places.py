@@ -10,7 +10,13 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from cellmesh.client.model import LateCells
-from tests.support.gateways import get_json, open_node_page, run_gateway, send_request
+from tests.support.gateways import (
+    accept_dialog,
+    get_json,
+    open_node_page,
+    run_gateway,
+    send_request,
+)
 from tests.support.live_mesh import LiveMesh, wait_until
 from tests.support.stub_node import create_place_cell, remove_cells
 
@@ -69,8 +75,8 @@ def test_page_publishes_changes_and_deletes_a_polygon(browser, tmp_path, viewpor
         click_button(page, "Publish")
         expected = replace(published.place, name="Slide")
         wait_until(lambda: [each.place for each in ben.list_places()] == [expected])
-        page.once("dialog", lambda dialog: dialog.accept())
         click_button(page, "Delete")
+        accept_dialog(page)
         wait_until(lambda: not ben.list_places())
         page.wait_for_function(f"() => ({COUNT_PIXELS_SCRIPT})() === 0")
 

@@ -86,6 +86,13 @@ def send_page_message(page, recipient, text):
     page.get_by_role("button", name="Send").click()
 
 
+def accept_dialog(page, answer=None):
+    dialog = page.get_by_role("dialog")
+    if answer is not None:
+        dialog.get_by_role("textbox").fill(answer)
+    dialog.get_by_role("button", name="OK").click()
+
+
 @contextlib.contextmanager
 def start_meshtastic_cli(gateway, *arguments):
     """Start the official CLI. Its version check goes to a loopback proxy that closes at once."""

@@ -2,6 +2,7 @@
 
 import { AlarmGuard } from "./alarm-guard.js";
 import { postJson, requestJson } from "./api.js";
+import { requestConfirmation } from "./dialog.js";
 import { createElement, getElement, renderList, renderText } from "./dom.js";
 import { EVENT_KINDS, describeEventTime } from "./events.js";
 import { formatCoordinates, formatFixAge, formatHeardAge } from "./format.js";
@@ -121,12 +122,12 @@ export class AlarmBanner {
     this.fetchAlarms();
   }
 
-  #dismissAlarm(key) {
+  async #dismissAlarm(key) {
     const { name, text } = this.page.alarms.find((alarm) => alarm.key === key);
     const question =
       `Remove the emergency of ${name}${text && ` ("${text}")`} from every page? ` +
       "Its radio has not cleared it, and it returns only if that radio is heard again.";
-    if (confirm(question)) this.fetchAlarms([key]);
+    if (await requestConfirmation(question)) this.fetchAlarms([key]);
   }
 
   #getOwnState({ key, kind, call_id: callId, ended_at: endedAt }) {

@@ -1,6 +1,7 @@
 // The button that raises and clears the emergency of the page's own radio.
 
 import { describeWriteError, postJson } from "./api.js";
+import { requestConfirmation, requestText, showNotice } from "./dialog.js";
 import { getElement, renderText } from "./dom.js";
 
 const button = getElement("own-emergency");
@@ -8,7 +9,8 @@ let ownCall = null;
 
 /** A refused text is offered again, for editing. */
 async function raiseEmergency(heading = "Raise an emergency on every radio.", previousText = "") {
-  const text = prompt(`${heading}\nWhat has happened? Optional, up to 40 bytes.`, previousText);
+  const question = `${heading}\nWhat has happened? Optional, up to 40 bytes.`;
+  const text = await requestText(question, previousText);
   if (text === null) return;
   await postJson("/api/emergency", { text }).catch((error) =>
     raiseEmergency(describeWriteError(error), text),
@@ -16,10 +18,11 @@ async function raiseEmergency(heading = "Raise an emergency on every radio.", pr
 }
 
 /** The clear names its call, so it cannot end one that was raised while the question was open. */
-function clearEmergency({ call_id, text }) {
-  if (!confirm(`Clear your emergency${text && ` "${text}"`} on every radio?`)) return;
+async function clearEmergency({ call_id, text }) {
+  const question = `Clear your emergency${text && ` "${text}"`} on every radio?`;
+  if (!(await requestConfirmation(question))) return;
   postJson("/api/emergency", { text: null, call_id }).catch((error) =>
-    alert(describeWriteError(error)),
+    showNotice(describeWriteError(error)),
   );
 }
 

@@ -1,6 +1,7 @@
 // The card of the selected place, and the form that publishes or changes one.
 
 import { describeWriteError, postJson } from "./api.js";
+import { requestConfirmation } from "./dialog.js";
 import { createElement, getElement, renderFields, renderText } from "./dom.js";
 import { formatCoordinates } from "./format.js";
 import { CATEGORIES, computeCentre, describeShape, describeWriteTime } from "./places.js";
@@ -40,8 +41,7 @@ export class PlaceCard {
         getElement("place-controls").disabled = false;
       }
     };
-    const removePlace = async (action) => {
-      const { owner_address, place_id, version: listedVersion } = this.#place;
+    const removePlace = async (action, { owner_address, place_id, version: listedVersion }) => {
       const writtenVersion = action === "delete" && this.#writtenVersions.get(place_id);
       const version = [listedVersion, writtenVersion].filter(Boolean).sort(compareVersions).at(-1);
       const reference = { owner_address, place_id, version };
@@ -64,9 +64,13 @@ export class PlaceCard {
     getElement("place-cancel").addEventListener("click", () => this.#closeForm());
     getElement("place-close").addEventListener("click", handleClose);
     getElement("place-edit").addEventListener("click", () => this.openForm(this.#place));
-    getElement("place-dismiss").addEventListener("click", () => removePlace("dismiss"));
-    getElement("place-delete").addEventListener("click", () => {
-      if (confirm(`Delete "${this.#place.name}" on every radio?`)) removePlace("delete");
+    getElement("place-dismiss").addEventListener("click", () =>
+      removePlace("dismiss", this.#place),
+    );
+    getElement("place-delete").addEventListener("click", async () => {
+      const place = this.#place; // It may change while the question is open.
+      const question = `Delete "${place.name}" on every radio?`;
+      if (await requestConfirmation(question)) removePlace("delete", place);
     });
   }
 

@@ -1,0 +1,46 @@
+// Questions to the user. The browser's own dialogs would stop the script, and with it the alarms.
+
+import { createElement } from "./dom.js";
+
+/** Resolve to whether the user has pressed OK. The first of `controls` gets the focus. */
+function showDialog(text, controls) {
+  const accept = createElement("button", { className: "primary" }, "OK");
+  const form = createElement(
+    "form",
+    {},
+    createElement("p", { dir: "auto" }, text),
+    ...controls,
+    accept,
+  );
+  const dialog = createElement("dialog", { ariaLabel: text }, form);
+  dialog.addEventListener("click", (event) => {
+    // The second click of a double click may be meant for the button that opened the dialog.
+    if (event.detail > 1) event.preventDefault();
+    else if (event.target.name === "cancel") dialog.close();
+  });
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    dialog.close("accept");
+  });
+  document.body.append(dialog);
+  dialog.showModal();
+  return new Promise((resolve) =>
+    dialog.addEventListener("close", () => {
+      dialog.remove();
+      resolve(dialog.returnValue === "accept");
+    }),
+  );
+}
+
+const createCancelButton = () =>
+  createElement("button", { type: "button", name: "cancel", className: "link" }, "Cancel");
+
+export const showNotice = (text) => showDialog(text, []);
+
+export const requestConfirmation = (question) => showDialog(question, [createCancelButton()]);
+
+/** Resolve to null if the user cancels. */
+export async function requestText(question, value) {
+  const input = createElement("input", { value, dir: "auto", ariaLabel: "Answer" });
+  return (await showDialog(question, [input, createCancelButton()])) ? input.value : null;
+}
