@@ -14,7 +14,7 @@ from cellmesh.gateways.bridge.bridge import SERVER_TIMEOUT_S
 from cellmesh.gateways.tak.events import PONG_TYPE
 
 EVENT_END = b"</event>"
-WINDOW_SIZE = 1000  # Events between two pings.
+WINDOW_SIZE = 25  # Events between two pings: about 20 kB, which 6 kbit/s carry within the timeout.
 PASSWORD_VARIABLES = ("PYTAK_TLS_CLIENT_PASSWORD", "PYTAK_TLS_CERT_ENROLLMENT_PASSPHRASE")
 
 logger = logging.getLogger(__name__)
@@ -25,6 +25,7 @@ class TakConnection:
         self._reader = reader
         self._writer = writer
         self._pong_event = asyncio.Event()
+        self._unanswered_ping_count = 0
         self._handle_pong: Callable[[], object] = lambda: None
 
     def write_event(self, event: bytes) -> None:
@@ -36,14 +37,16 @@ class TakConnection:
         """Return once the server has answered a ping that follows `events`.
 
         The protocol has no other acknowledgement. `receive_events` must be running, and calls
-        `handle_pong` before it reads on.
+        `handle_pong` before it reads on. The pings between the events prove a slow link's progress.
         """
         pending_events = [event for event in events if event]
+        self._handle_pong = handle_pong
         for start_index in range(0, len(pending_events) or 1, WINDOW_SIZE):
-            is_last = start_index + WINDOW_SIZE >= len(pending_events)
-            self._handle_pong = handle_pong if is_last else lambda: None
+            window = pending_events[start_index : start_index + WINDOW_SIZE]
+            self._writer.write(b"".join([*window, ping]))
+            self._unanswered_ping_count += 1
+        while self._unanswered_ping_count:
             self._pong_event.clear()
-            self._writer.write(b"".join([*pending_events[start_index:][:WINDOW_SIZE], ping]))
             try:
                 async with asyncio.timeout(SERVER_TIMEOUT_S):
                     await self._pong_event.wait()
@@ -64,12 +67,13 @@ class TakConnection:
             except etree.XMLSyntaxError as error:
                 logger.warning("Skipped an event that is malformed or over 64 KiB: %r", error.msg)
             else:
-                if event.get("type") == PONG_TYPE:
-                    handle_pong, self._handle_pong = self._handle_pong, lambda: None
-                    handle_pong()
-                    self._pong_event.set()
-                else:
+                if event.get("type") != PONG_TYPE:
                     handle_event(event)
+                elif self._unanswered_ping_count:
+                    self._unanswered_ping_count -= 1
+                    if not self._unanswered_ping_count:
+                        self._handle_pong()
+                    self._pong_event.set()
 
 
 @contextlib.asynccontextmanager
