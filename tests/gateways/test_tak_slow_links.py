@@ -2,9 +2,14 @@
 
 import asyncio
 import socket
+import time
 
 from cellmesh.gateways.bridge.bridge import SERVER_TIMEOUT_S
 from cellmesh.gateways.tak.connection import TakConnection
+from cellmesh.gateways.tak.parsing import get_timestamp
+from tests.support.live_mesh import wait_until
+from tests.support.scripted_servers import ScriptedTakServer
+from tests.support.servers import BridgeGateway
 from tests.support.tak_user import format_event
 
 
@@ -36,3 +41,20 @@ def test_each_timeout_covers_only_what_a_slow_link_can_carry():
         return sizes_bytes
 
     assert max(asyncio.run(measure_windows())) * 8 / SERVER_TIMEOUT_S <= 9600
+
+
+def test_outage_ends_when_the_server_answers(stub_node):
+    with (
+        ScriptedTakServer() as server,
+        BridgeGateway("tak", stub_node.data_directory, "base", server.url),
+    ):
+        server.accept_connection()
+        wait_until(lambda: server.ping_count > 1)
+        server.close_connection()
+        server.wait_for_connection_request()
+        time.sleep(0.5)  # The gateway has connected, and the server is frozen.
+        resume_time = time.time()
+        server.accept_connection()
+        server.wait_for_chat("The gateway was disconnected")
+    notice = next(e for e in server.events if "disconnected" in e.findtext("detail/remarks", ""))
+    assert get_timestamp(notice, "time") > resume_time - 0.001  # It is the outage's end.

@@ -1,6 +1,7 @@
 """A TAK server and an MQTT 5 broker whose every packet a test controls."""
 
 import contextlib
+import select
 import socket
 import threading
 
@@ -28,6 +29,9 @@ class ScriptedServer:
     def __exit__(self, *exception_info):
         self.close_connection()
         self._listener.close()
+
+    def wait_for_connection_request(self):
+        assert select.select([self._listener], [], [], TIMEOUT_S)[0]
 
     def accept_connection(self, *arguments):
         self.close_connection()

@@ -111,7 +111,6 @@ class TakSession:
 
     async def _send_changes(self, outage_log: OutageLog) -> None:
         status = self._feed.get_item(NodeStatus, "status")
-        self._feed.record_outage(time.time())  # The server has kept no chat and no alert.
         await self._send_events([self._encode_contact(status)], [])
         while True:
             self._wake_event.clear()
@@ -138,8 +137,11 @@ class TakSession:
         start_time = time.time()
 
         def handle_pong() -> None:
+            if self._receiver.is_live:
+                self._feed.record_contact(start_time)
+            else:  # A frozen server's kernel accepts a connection, so only this ends the outage.
+                self._feed.record_outage(time.time())
             self._receiver.is_live = True  # The server's stored events precede its first pong.
-            self._feed.record_contact(start_time)
             self._feed.record_shown(items)
 
         await self._connection.send_events(events, self._encoder.encode_ping(), handle_pong)
