@@ -5,11 +5,15 @@ import socket
 import time
 
 from cellmesh.gateways.bridge.bridge import SERVER_TIMEOUT_S
+from cellmesh.gateways.bridge.feed import HISTORY_SIZE
+from cellmesh.gateways.bridge.items import Outage
 from cellmesh.gateways.tak.connection import TakConnection
 from cellmesh.gateways.tak.parsing import get_timestamp
+from cellmesh.gateways.tak.replay import ReplayLog
 from tests.support.live_mesh import wait_until
 from tests.support.scripted_servers import ScriptedTakServer
 from tests.support.servers import BridgeGateway
+from tests.support.stub_node import create_view
 from tests.support.tak_user import format_event
 
 
@@ -58,3 +62,38 @@ def test_outage_ends_when_the_server_answers(stub_node):
         server.wait_for_chat("The gateway was disconnected")
     notice = next(e for e in server.events if "disconnected" in e.findtext("detail/remarks", ""))
     assert get_timestamp(notice, "time") > resume_time - 0.001  # It is the outage's end.
+
+
+def test_users_who_join_together_share_the_replays_of_a_full_history():
+    log, items = ReplayLog(), [Outage(index, 0) for index in range(HISTORY_SIZE)]
+    for index, item in enumerate(items):  # Their repeats are due at all times.
+        log.record_item(item, None)
+        log.take_replay(index - HISTORY_SIZE)
+    replay_times_s, event_count = [], 0
+    for now_s in range(100):
+        if now_s < 60:
+            log.record_report(f"user {now_s}", 300, now_s)
+        replayed_items = log.take_replay(now_s, now_s >= log.replay_time_s)
+        event_count += len(replayed_items)
+        replay_times_s += [now_s] * (replayed_items == items)
+    assert event_count <= 5 * HISTORY_SIZE
+    assert all(any(0 <= each - join_s <= 25 for each in replay_times_s) for join_s in range(60))
+
+
+def test_users_who_join_together_share_the_refreshes_of_a_large_mesh(stub_node):
+    stub_node.views += [create_view(address, f"r{address}") for address in range(4, 1000)]
+    contact = '<contact callsign="Dana" endpoint="*:-1:stcp"/>'
+    with (
+        ScriptedTakServer() as server,
+        BridgeGateway("tak", stub_node.data_directory, "base", server.url),
+    ):
+        server.accept_connection()
+        wait_until(lambda: any(each.get("uid").endswith("-999") for each in server.events))
+        start_time_s = time.monotonic()
+        for index in range(6):
+            server.send_events(format_event(f"user-{index}", "a-f-G-U-C", contact))
+            stub_node.deliver_message(1, "#all", f"chat {index}")
+            server.wait_for_chat(f"chat {index}")
+        duration_s = time.monotonic() - start_time_s
+        refresh_count = sum(each.get("uid").endswith("-999") for each in server.events)
+    assert refresh_count <= 3 + duration_s / 50

@@ -32,7 +32,7 @@ from cellmesh.gateways.tak.markers import ServerMarkers
 from cellmesh.gateways.tak.missed_alerts import MissedAlerts
 from cellmesh.gateways.tak.parsing import get_detail, get_timestamp, is_map_item, is_user_report
 from cellmesh.gateways.tak.receiver import EventReceiver
-from cellmesh.gateways.tak.replay import ReplayLog
+from cellmesh.gateways.tak.replay import MAX_REPEAT_RATE_HZ, ReplayLog
 
 DEFAULT_PORTS = {"tcp": 8087, "tls": 8089}
 
@@ -73,6 +73,7 @@ class TakSession:
         self._missed_alerts = MissedAlerts(bridge.feed, encoder)
         self._markers = ServerMarkers(bridge, encoder)
         self._refresh_time_s = -math.inf
+        self._min_refresh_time_s = -math.inf  # Of one for a new user.
 
     async def run(self, outage_log: OutageLog) -> None:
         loop = asyncio.get_running_loop()
@@ -96,7 +97,7 @@ class TakSession:
         if is_user_report(event) and not uid.startswith(UID_PREFIX):
             lifetime_s = get_timestamp(event, "stale") - get_timestamp(event, "time")
             if self._replay_log.record_report(uid, lifetime_s, time.monotonic()):
-                self._refresh_time_s = -math.inf
+                self._refresh_time_s = min(self._refresh_time_s, self._min_refresh_time_s)
             callsign = get_detail(event, "contact", "callsign")
             is_due = self._missed_alerts.record_report(uid, callsign, self._receiver.is_live)
             if is_due or self._replay_log.replay_time_s < math.inf:
@@ -119,6 +120,8 @@ class TakSession:
             events = []
             if is_refresh:
                 self._refresh_time_s = time.monotonic() + REFRESH_INTERVAL_S
+                radio_count = len(self._feed.list_items(Radio))
+                self._min_refresh_time_s = time.monotonic() + radio_count / MAX_REPEAT_RATE_HZ
                 events.append(self._encode_contact(status))
             items = self._feed.take_changes(include_unchanged=is_refresh)
             events += [self._encode_item(item, status) for item in self._select_items(items)]
@@ -128,7 +131,8 @@ class TakSession:
                 self._feed.set_record(record)
             self._bridge.confirm_items(items)
             outage_log.report_recovery()
-            timeout_s = min(PING_INTERVAL_S, self._replay_log.replay_time_s - time.monotonic())
+            due_time_s = min(self._replay_log.replay_time_s, self._refresh_time_s)
+            timeout_s = min(PING_INTERVAL_S, due_time_s - time.monotonic())
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(max(0, timeout_s)):
                     await self._wake_event.wait()

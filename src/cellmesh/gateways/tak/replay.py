@@ -16,6 +16,8 @@ REPEAT_COUNT = 2  # The connection may end again before the first repeat arrives
 MIN_REPLAY_INTERVAL_S = 5  # One replay serves all users who have reported in this time.
 MIN_USER_LIFETIME_S = 60
 FIRST_BACKOFF_INTERVAL_S = 15
+# Every user gets what is repeated for one, and a call for help behind it. This is about 130 kbit/s.
+MAX_REPEAT_RATE_HZ = 20
 
 
 @dataclass(slots=True)
@@ -51,14 +53,16 @@ class ReplayLog:
         self._users: dict[str, _User] = {}  # By UID.
         self._reported_uids: set[str] = set()  # Since the last replay.
         self._min_replay_time_s = -math.inf
+        self._rate_limit_end_s = -math.inf  # It holds for new users too.
 
     @property
     def replay_time_s(self) -> float:
         """When the next replay is due."""
-        return self._min_replay_time_s if self._reported_uids else math.inf
+        time_s = max(self._min_replay_time_s, self._rate_limit_end_s)
+        return time_s if self._reported_uids else math.inf
 
     def record_report(self, uid: str, lifetime_s: float, now_s: float) -> bool:
-        """Return whether the user is new or was absent, and so gets everything at once."""
+        """Return whether the user is new or was absent, and so gets everything."""
         deadline_s = now_s + max(MIN_USER_LIFETIME_S, lifetime_s)
         if is_new := uid not in self._users or now_s > self._users[uid].deadline_s:
             self._users[uid] = _User(deadline_s, deque([0], REPEAT_COUNT))
@@ -89,12 +93,17 @@ class ReplayLog:
 
     def take_replay(self, now_s: float, serves_reports: bool = True) -> list[Item]:
         """Return, oldest first, what any user may lack. Call it at least at each ping."""
+        if self._reported_uids and now_s < self._rate_limit_end_s and not serves_reports:
+            return []  # A repeat would bring the replay with it.
         changes = self._changes.values()
         due_indexes = {each.index for each in changes if each.advance_backoff(now_s)}
         # A repeat must not overtake the earlier changes that a reconnected user is waiting for.
         is_replay = serves_reports or due_indexes
         start_index = self._take_reports(now_s) if is_replay else self._next_index
-        return [x.item for x in changes if x.index in due_indexes or x.index >= start_index]
+        items = [x.item for x in changes if x.index in due_indexes or x.index >= start_index]
+        end_s = now_s + len(items) / MAX_REPEAT_RATE_HZ
+        self._rate_limit_end_s = max(self._rate_limit_end_s, end_s)
+        return items
 
     def _take_reports(self, now_s: float) -> int:
         """Return the index of the first change that the users who have reported may lack."""
