@@ -341,3 +341,18 @@ def test_call_that_a_restored_node_lacks_is_not_taken_for_an_omitted_one(
         set_other_call(60)
         wait_until(lambda: ("trapped", False) in list_page_alarms())
         mqtt_client.wait_for_json("nodes/ana/calls/7-40", active=False)
+
+
+def test_meshtastic_call_says_that_it_is_not_the_newest_after_a_reconnection(stub_node):
+    view = stub_node.views[1]
+    for sequence, text in enumerate(("first", "second", ""), 1):
+        view = add_emergency(view, sequence, text, active=bool(text))
+    texts = []
+    with run_gateway("meshtastic", stub_node.data_directory, "base") as gateway:
+        for calls in (view.calls[1:], view.calls):
+            stub_node.set_view(replace(view, calls=calls))
+            with open_client(gateway) as client:
+                client.read_handshake(ONLY_NODES_CONFIG_ID)  # A phone app never confirms a read.
+                texts.append(read_alert(client))
+    assert '"second"' in texts[0] and texts[0].endswith("It has ended.")
+    assert '"first"' in texts[1] and texts[1].endswith("That radio has made a later call.")

@@ -25,7 +25,7 @@ from tests.support.open_bugs import check_limit, expect_miss
 from tests.support.scripted_servers import ScriptedTakServer
 from tests.support.servers import BridgeGateway, Taky, find_program, write_certificate
 from tests.support.stub_node import add_emergency, create_place_cell, remove_cells
-from tests.support.tak_user import TakUser, format_event
+from tests.support.tak_user import TakUser, format_event, get_remarks
 
 ALERT_DETAIL = '<link uid="u" relation="p-p"/><emergency type="911 Alert">Dana</emergency>'
 
@@ -468,3 +468,21 @@ def test_forms_of_the_client_certificate(tmp_path, stub_node, file_name, passwor
             gateway.wait_for_log("Waiting for tls://")
             server.start()
             gateway.wait_for_log(expected_text)
+
+
+def test_returning_user_gets_its_missed_calls_marked_and_the_present_one_last(stub_node, taky):
+    stub_node.handle_request = refuse_deletion
+    with start_gateway(stub_node, taky), TakUser(taky, "Eli") as witness:
+        witness.wait_for_marker("ana")
+        with TakUser(taky) as user:
+            assert list_alert_types(user) == []
+        for sequence, text in enumerate(("first", "second"), 1):
+            stub_node.set_view(add_emergency(stub_node.views[1], sequence, text))
+            witness.wait_for_marker("ana-Alert", text)
+        with TakUser(taky) as user:
+            remarks = get_remarks(user.wait_for_marker("ana-Alert", "first"))
+            assert remarks.endswith("It has ended. That radio has made a later call.")
+            list_alert_types(user)
+            alerts = [each for each in user.events if each.etype == "b-a-o-tbl"]
+            assert get_remarks(alerts[-1]).startswith("second")
+            assert "later" not in get_remarks(alerts[-1])

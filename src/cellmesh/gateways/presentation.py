@@ -26,6 +26,7 @@ MIN_REPORTED_DELAY_S = 60
 NOTICE_PREFIX = "[cellmesh]"
 ELLIPSIS = "\N{HORIZONTAL ELLIPSIS}"
 LATE_CALL_TEXT = "It arrived late, after a later call of that radio."
+LATER_CALL_TEXT = "That radio has made a later call."  # If a client may have had that one first.
 
 
 class CallRecord(Protocol):

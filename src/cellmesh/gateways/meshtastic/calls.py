@@ -9,6 +9,7 @@ from cellmesh.client.model import Call, NodeView
 from cellmesh.client.places import get_version_order
 from cellmesh.gateways.presentation import (
     LATE_CALL_TEXT,
+    LATER_CALL_TEXT,
     NOTICE_PREFIX,
     format_position,
     get_emergency_cell,
@@ -76,7 +77,10 @@ class CallReporter:
             # A client drops a repeated key, so the alert and the end are always two notices.
             if not (was_reported or is_earlier):
                 text = _describe_call(view, call, False, has_active_call)
-                text += f" {LATE_CALL_TEXT}" if call.call_id in late_ids else ""
+                if call.call_id in late_ids:
+                    text += f" {LATE_CALL_TEXT}"
+                elif call is not calls[-1] and not has_active_call:
+                    text += f" {LATER_CALL_TEXT}"  # An earlier connection may have sent that.
                 yield CallNotice(alert_key, f"{NOTICE_PREFIX} {text}", True, False)
                 was_reported = True
             if not call.active:

@@ -27,6 +27,7 @@ from cellmesh.gateways.bridge.items import (
 from cellmesh.gateways.follower import NodeLocator
 from cellmesh.gateways.presentation import (
     LATE_CALL_TEXT,
+    LATER_CALL_TEXT,
     compute_centre,
     describe_delay,
     describe_gap,
@@ -133,11 +134,11 @@ class EventEncoder:
             events.append(self._encode_chat(f"{uid}/end", text, sent_at=alert.ended_at))
         return b"".join(events)
 
-    def encode_missed_alert(self, alert: Alert, callsign: str) -> bytes:
+    def encode_missed_alert(self, alert: Alert, callsign: str, has_later_call: bool) -> bytes:
         """Only the user with `callsign` gets it, so that an ended call alarms no other again."""
         uid, routing = self._get_alert_uid(alert), _create_routing(callsign)
         cancellation = b"" if alert.is_active else _encode_cancellation(alert, uid, routing)
-        return self._encode_call(alert, uid, routing) + cancellation
+        return self._encode_call(alert, uid, routing, has_later_call=has_later_call) + cancellation
 
     def encode_call_chat(self, key: str, alert: Alert, user: tuple[str, str]) -> bytes:
         text = f"EMERGENCY of {alert.name}" + (f': "{alert.text}"' if alert.text else "")
@@ -153,14 +154,19 @@ class EventEncoder:
         suffix = "" if alert.is_converted else f"-{alert.call_id}"
         return f"{self._get_radio_uid(alert.address)}-9-1-1{suffix}"
 
-    def _encode_call(self, alert: Alert, uid: str, *details: Element) -> bytes:
+    def _encode_call(
+        self, alert: Alert, uid: str, *details: Element, has_later_call: bool = False
+    ) -> bytes:
         radio_uid = self._get_radio_uid(alert.address)
         remarks = f"Raised: {_describe_write_time(alert)}."
         remarks += (
             " The radio is not in contact." if alert.is_set and not alert.is_in_contact else ""
         )
         remarks += "" if alert.is_set else " It has ended."
-        remarks += f" {LATE_CALL_TEXT}" if alert.next_call_id else ""
+        if alert.next_call_id:
+            remarks += f" {LATE_CALL_TEXT}"
+        elif has_later_call and not alert.is_set:
+            remarks += f" {LATER_CALL_TEXT}"
         remarks += "" if alert.position else " Its position is unknown."
         return _encode_event(
             uid,

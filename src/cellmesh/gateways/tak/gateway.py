@@ -126,7 +126,7 @@ class TakSession:
             items = self._feed.take_changes(include_unchanged=is_refresh)
             events += [self._encode_item(item, status) for item in self._select_items(items)]
             missed_events, user_records = self._missed_alerts.take_events()
-            await self._send_events(events + missed_events, items)
+            await self._send_events(missed_events + events, items)  # A replay has the later calls.
             for record in user_records:
                 self._feed.set_record(record)
             self._bridge.confirm_items(items)

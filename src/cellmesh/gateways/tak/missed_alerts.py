@@ -53,6 +53,7 @@ class MissedAlerts:
             return [], []
         callsigns, self._callsigns = self._callsigns, {}
         alerts = self._get_alerts() if callsigns else {}
+        last_keys = {alert.address: key for key, alert in alerts.items()}
         events, records = [], []
         for uid, callsign in callsigns.items():
             record = self._get_record(uid)
@@ -61,7 +62,9 @@ class MissedAlerts:
                 self._feed.set_record(record)
             if callsign:
                 events += [
-                    self._encoder.encode_missed_alert(alert, callsign)
+                    self._encoder.encode_missed_alert(
+                        alert, callsign, key != last_keys[alert.address]
+                    )
                     for key, alert in alerts.items()
                     if key not in record.alert_keys and not alert.is_dismissed
                 ]
