@@ -5,10 +5,10 @@ import re
 import pytest
 from msgspec.structs import replace
 
-from cellmesh.client.model import LateCells
+from cellmesh.client.model import Cell, LateCells, Version
 from cellmesh.errors import InputError
 from cellmesh.gateways.bridge.bridge import open_bridge
-from cellmesh.gateways.bridge.items import Alert, Marker
+from cellmesh.gateways.bridge.items import Alert, Marker, Radio
 from cellmesh.gateways.follower import locate_node
 from tests.support.live_mesh import wait_until
 from tests.support.stub_node import add_emergency, create_place_cell, remove_cells
@@ -92,3 +92,14 @@ def test_command_in_a_refusal_works_verbatim(stub_node, bridge, name):
     assert "\x1b" not in str(refusal.value)
     bridge.dismiss_last_known(re.search(r"so dismiss (.*) \(of ana", str(refusal.value))[1])
     assert list_active_sequences(bridge) == []
+
+
+def test_dismissed_call_returns_if_its_radio_was_heard_and_has_left_again(stub_node, bridge):
+    show_call(stub_node, bridge, 1, "trapped")
+    bridge.dismiss_last_known("ana")
+    last_known = replace(stub_node.views[1].last_known, status=Cell("x", Version(1, 7, 2), 900))
+    stub_node.set_view(replace(stub_node.views[1], last_known=last_known))
+    wait_until(lambda: "status" in bridge.feed.get_item(Radio, "radio/ana").last_known)
+    assert list_active_texts(bridge) == []
+    stub_node.set_view(replace(stub_node.views[1], last_heard_s=0, has_shut_down=True))
+    wait_until(lambda: list_active_texts(bridge) == ["trapped"])

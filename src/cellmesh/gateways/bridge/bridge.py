@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import time
 from collections.abc import Iterator
 
 from msgspec.structs import replace
@@ -63,7 +64,7 @@ class Bridge:
         with self.feed.lock:
             for item in select_dismissed_items(self.feed, name, version, call_id):
                 if isinstance(item, Alert):
-                    self.feed.set_item(replace(item, is_dismissed=True))
+                    self.feed.set_item(replace(item, is_dismissed=True, dismissed_at=time.time()))
                 else:
                     self._place_log.dismiss_place(*item.logged.key, item.version)
         self.reader.update_markers()

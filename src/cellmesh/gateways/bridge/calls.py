@@ -1,5 +1,6 @@
 """Keeps one alert in the feed for each call for help that the node has ever listed."""
 
+import math
 import time
 from collections import defaultdict
 from collections.abc import Callable
@@ -28,9 +29,16 @@ class CallTracker:
         self.is_reading_history = feed.is_new
 
     def record_view(
-        self, view: NodeView, position: Position | None, get_write_time: GetWriteTime
+        self,
+        view: NodeView,
+        position: Position | None,
+        heard_at: float,
+        get_write_time: GetWriteTime,
     ) -> None:
-        """Only the node's word ends a call: it may have lost one that it does not list."""
+        """Only the node's word ends a call: it may have lost one that it does not list.
+
+        `heard_at` is the earliest Unix time at which the radio can last have been heard.
+        """
         with self._feed.lock:
             alerts = self._get_alerts(view.address)
             orders = {k: v.version and get_version_order(v.version) for k, v in alerts.items()}
@@ -38,6 +46,8 @@ class CallTracker:
             next_ids = map_late_calls(view, alerts)
             for call in view.calls:
                 alert = _update_alert(alerts.pop(call.call_id, None), view, call, position)
+                if alert.is_set and heard_at > (alert.dismissed_at or math.inf):
+                    alert = replace(alert, is_dismissed=False)  # It may have left again since.
                 if call.call_id in next_ids:
                     alert = replace(alert, next_call_id=next_ids[call.call_id])
                 cell = get_emergency_cell(view)

@@ -59,6 +59,7 @@ class Alert(Struct, frozen=True, tag="alert"):
     is_replaced: bool = False  # Its owner had another active call then.
     is_converted: bool = False  # From format 1, which has one alert for each radio.
     next_call_id: str | None = None  # Of the later call that arrived before this one, if any.
+    dismissed_at: float | None = None  # Of the last dismissal, unless format 1 has stored that.
 
     @property
     def key(self) -> str:

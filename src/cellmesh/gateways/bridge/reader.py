@@ -3,6 +3,7 @@
 import math
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -148,13 +149,15 @@ class NodeReader(NodeFollower):
         cells, last_known = convert_cells(view), convert_cells(view.last_known)
         radio = Radio(view.address, view.name, view.kind, view.state, cells, last_known)
         self._feed.set_item(radio)
-        self._place_log.record_view(
-            view, lambda age_s: convert_age_to_timestamp(age_s, self._speed, request_time_s)
+        convert_age = partial(
+            convert_age_to_timestamp, speed=self._speed, request_time_s=request_time_s
         )
+        self._place_log.record_view(view, convert_age)
         fix = radio.get_newest_cell("position")
         self._call_tracker.record_view(
             view,
             fix.value if fix else None,
+            -math.inf if view.last_heard_s is None else convert_age(view.last_heard_s),
             lambda cell: self._get_write_time(cell, None, request_time_s),
         )
 
