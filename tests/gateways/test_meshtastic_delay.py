@@ -1,15 +1,19 @@
-"""A packet that waited for a paused gateway."""
+"""A packet that waited for a paused gateway or node."""
 
 import io
 import socket
+import threading
 import time
 
+import pytest
 from meshtastic.protobuf import mesh_pb2
 from meshtastic.protobuf.portnums_pb2 import PortNum
 
+from cellmesh.client import NodeClient, UnavailableError, requests
 from cellmesh.gateways.follower import locate_node
 from cellmesh.gateways.meshtastic.commands import PacketContext, execute_packet
 from cellmesh.gateways.meshtastic.connection import ClientConnection
+from tests.support.live_mesh import TIMEOUT_S, wait_until
 from tests.support.meshtastic_client import BROADCAST
 
 
@@ -30,3 +34,23 @@ def test_packet_that_waited_in_the_socket_is_labelled(stub_node, monkeypatch):
     texts = [each.text.partition("] ") for each in stub_node.sent_messages]
     label = "[delayed up to 2 h"
     assert [(each[0][: len(label)], each[2]) for each in texts] == [(label, "Hold"), (label, "Go")]
+
+
+@pytest.mark.parametrize("text", ["Go north", "/order Go north"])
+def test_text_is_not_left_in_the_socket_of_a_frozen_node(stub_node, text):
+    is_awake, received_requests = threading.Event(), []
+
+    def freeze_node(request):
+        received_requests.append(request)
+        is_awake.wait(TIMEOUT_S)
+
+    stub_node.handle_request = freeze_node
+    decoded = {"portnum": PortNum.TEXT_MESSAGE_APP, "payload": text.encode()}
+    context = PacketContext(("#all",), 0, lambda call_id: False)
+    with (
+        NodeClient(stub_node.data_directory, "base", timeout_s=0.2) as node,
+        pytest.raises(UnavailableError),
+    ):
+        execute_packet(node, mesh_pb2.MeshPacket(to=BROADCAST, decoded=decoded), context)
+    is_awake.set()
+    assert wait_until(lambda: received_requests) == [requests.GetInfo()]

@@ -65,8 +65,11 @@ class PacketContext(NamedTuple):
 
 def execute_packet(node: NodeClient, packet: Any, context: PacketContext) -> Outcome:
     """An error means that the `MeshPacket` had no known effect."""
-    port_number = packet.decoded.portnum
-    if command := parse_command(packet):
+    port_number, command = packet.decoded.portnum, parse_command(packet)
+    # A frozen node would execute a write on waking, as a fresh one. A call is better late than not.
+    if port_number != PortNumber.ALERT_APP and not (command and command.name == "sos"):
+        node.get_info()
+    if command:
         if command.name == "clear":
             return Outcome(_clear_call(node, context.was_call_known))
         return _execute_command(node, packet, command, context)
