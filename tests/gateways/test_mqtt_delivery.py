@@ -197,3 +197,37 @@ def test_request_topic_may_be_read_only(tmp_path, stub_node):
                 client.wait_for_json(f"sent/{index}", state="pending")
             assert ("status", "offline") not in client.history
             assert "Waiting for mqtt" not in gateway.read_log()
+
+
+def test_retained_request_with_an_empty_id_is_sent_once_and_cleared(tmp_path, stub_node):
+    with (
+        Mosquitto(tmp_path / "broker") as broker,
+        MqttClient(broker, "m") as client,
+        BridgeGateway(
+            "mqtt", stub_node.data_directory, "base", broker.url, "--prefix", "m"
+        ) as gateway,
+    ):
+        client.wait_for_text("status", "online")
+        client.publish("send/", {"recipient": "#all", "text": "Evacuate"}, retain=True)
+        wait_until(lambda: stub_node.sent_messages)
+        gateway.stop()
+        client.wait_for_text("status", "offline")
+        gateway.start()
+        client.wait_for_text("status", "online")
+        client.publish("send/1", {"recipient": "#all", "text": "end"})
+        client.wait_for_json("sent/1", state="pending")
+        assert [each.text for each in stub_node.sent_messages] == ["Evacuate", "end"]
+        client.wait_for_text("send/", None)
+
+
+def test_deeply_nested_dismissal_is_refused(tmp_path, stub_node):
+    with (
+        Mosquitto(tmp_path / "broker") as broker,
+        MqttClient(broker, "m") as client,
+        BridgeGateway(
+            "mqtt", stub_node.data_directory, "base", broker.url, "--prefix", "m"
+        ) as gateway,
+    ):
+        client.wait_for_text("status", "online")
+        client.publish("dismiss", '{"name": "ana", "version": {"x": ' + "[" * 100_000)
+        gateway.wait_for_log("Refused a dismissal: invalid request")

@@ -48,7 +48,7 @@ class RequestReceiver:
     def handle_request(self, publication: Publication) -> None:
         with self._feed.lock:  # The writer sees a request only once it is stored.
             delivery = None
-            if publication.payload and publication.topic.partition("/")[2]:
+            if publication.payload and "/" in publication.topic:  # The ID may be empty.
                 self._handle_identified_request(publication)
             elif publication.payload:
                 delivery, is_repeat = self._delivery_log.record_publication(publication)
@@ -132,7 +132,7 @@ def _parse_dismissal(payload: bytes) -> Dismissal:
     try:
         if payload.startswith(b"{"):
             return msgspec.json.decode(payload, type=Dismissal)
-    except msgspec.ValidationError as error:
+    except (msgspec.ValidationError, RecursionError) as error:
         raise InputError(f"invalid request: {error}") from error
     except (ValueError, msgspec.DecodeError):
         pass  # A name may start with a brace.
