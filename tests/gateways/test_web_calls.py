@@ -1,5 +1,6 @@
 """The page alarms once for each call for help, and no slip of the hand hides one."""
 
+import random
 import re
 import shutil
 
@@ -20,7 +21,7 @@ from tests.support.gateways import (
 from tests.support.live_mesh import LiveMesh, wait_until
 from tests.support.scripted_servers import ScriptedTakServer
 from tests.support.servers import BridgeGateway
-from tests.support.stub_node import add_emergency, remove_cells
+from tests.support.stub_node import add_emergency, create_view, remove_cells
 from tests.support.tak_user import format_event
 
 VIEWPORTS = [{"width": w, "height": h} for w, h in ((1500, 900), (360, 640), (640, 320))]
@@ -275,3 +276,15 @@ def test_urgent_message_of_another_client_of_the_same_node_raises_an_alarm(brows
     stub_node.set_message_state(3, "acknowledged")
     with open_node_page(browser, stub_node.data_directory, "base") as page:
         assert list_unacknowledged_texts(page) == ["before the gateway", "last"]
+
+
+def test_first_list_of_a_large_mesh_fits_the_timeout_of_a_slow_link(browser, stub_node):
+    """The page polls the alarms only once it has that list."""
+    draws = random.Random(1)
+    for address in range(4, 1000):
+        position = (39 + draws.randrange(10**5) / 10**5, -121 + draws.randrange(10**5) / 10**5)
+        stub_node.views.append(create_view(address, f"r{address}", position=position))
+    with open_node_page(browser, stub_node.data_directory, "base") as page:
+        response = page.wait_for_event("response", lambda each: each.url.endswith("/api/radios"))
+        assert len(response.json()["radios"]) == 1000
+        assert int(response.headers["content-length"]) * 8 / 128_000 < 10

@@ -19,6 +19,7 @@ Body = TypeVar("Body", bound=msgspec.Struct)
 MIRROR_KEY = web.AppKey("mirror", NodeMirror)
 WRITE_LOCK_KEY = web.AppKey("write_lock", asyncio.Lock)
 ABORTED_REQUEST_ERROR = "the request's connection has ended"
+MIN_COMPRESSED_SIZE_BYTES = 16 * 1024
 
 
 async def read_json_body(request: web.Request, body_type: type[Body]) -> Body:
@@ -67,7 +68,11 @@ def get_integer(request: web.Request, name: str, default: int) -> int:
 
 
 def create_json_response(value: msgspec.Struct | None) -> web.Response:
-    return web.Response(body=msgspec.json.encode(value), content_type="application/json")
+    body = msgspec.json.encode(value)
+    response = web.Response(body=body, content_type="application/json")
+    if len(body) >= MIN_COMPRESSED_SIZE_BYTES:  # On a slow link, it must beat the page's timeout.
+        response.enable_compression()
+    return response
 
 
 def create_download_headers(stem: str, extension: str) -> dict[str, str]:
