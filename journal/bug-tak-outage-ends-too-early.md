@@ -5,5 +5,7 @@
 - **Cause:** The outage ended when the gateway had connected. The kernel accepts a connection for a frozen server, and taky, on waking, routes what its users
   have sent before it takes the new connection.
 - **Fix:** The outage ends at the connection's first pong.
+- **Wrong at first:** A first gateway then stored no contact until its first batch was confirmed, so a kill before that gave no notice.
+  `test_alert_from_while_the_gateway_was_stopped_reaches_the_mesh` showed it.
 - **Still open:** [The alert itself is lost](bug-tak-alert-dropped.md) until its user repeats it.
 - **Test:** `test_outage_ends_when_the_server_answers`.

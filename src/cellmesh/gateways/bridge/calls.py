@@ -32,8 +32,8 @@ class CallTracker:
         self,
         view: NodeView,
         position: Position | None,
-        heard_at: float,
         get_write_time: GetWriteTime,
+        heard_at: float = -math.inf,
     ) -> None:
         """Only the node's word ends a call: it may have lost one that it does not list.
 
@@ -41,7 +41,9 @@ class CallTracker:
         """
         with self._feed.lock:
             alerts = self._get_alerts(view.address)
-            orders = {k: v.version and get_version_order(v.version) for k, v in alerts.items()}
+            orders = {
+                k: get_version_order(v.version) if v.version else None for k, v in alerts.items()
+            }
             omitted_ids = list_omitted_call_ids(view, orders)
             next_ids = map_late_calls(view, alerts)
             for call in view.calls:

@@ -90,7 +90,7 @@ class Feed:
                 self.set_record(ServerContact(start_time))
 
     def record_outage(self, end_time: float) -> None:
-        """Call at a connection's first answer, if the server has kept nothing since the last contact."""
+        """Call at a server's first answer, if it has kept nothing since the last contact."""
         with self.lock:
             if self.contact_time is not None:
                 outages = self.list_items(Outage)

@@ -157,8 +157,8 @@ class NodeReader(NodeFollower):
         self._call_tracker.record_view(
             view,
             fix.value if fix else None,
-            -math.inf if view.last_heard_s is None else convert_age(view.last_heard_s),
             lambda cell: self._get_write_time(cell, None, request_time_s),
+            -math.inf if view.last_heard_s is None else convert_age(view.last_heard_s),
         )
 
     def _get_write_time(

@@ -113,6 +113,7 @@ class TakSession:
     async def _send_changes(self, outage_log: OutageLog) -> None:
         status = self._feed.get_item(NodeStatus, "status")
         await self._send_events([self._encode_contact(status)], [])
+        self._bridge.save_state()  # Without a stored contact, a kill would give no outage.
         while True:
             self._wake_event.clear()
             old_status, status = status, self._feed.get_item(NodeStatus, "status")
