@@ -3,6 +3,7 @@
 import contextlib
 import json
 import signal
+from urllib.parse import quote
 
 import pytest
 from meshtastic.protobuf.portnums_pb2 import PortNum
@@ -11,13 +12,13 @@ from msgspec.structs import replace
 from cellmesh.client.model import Call, LateCells, Telemetry
 from cellmesh.gateways.meshtastic.schema import ONLY_NODES_CONFIG_ID
 from cellmesh.gateways.presentation import map_late_calls
-from tests.support.gateways import get_json, read_page_radios, run_gateway
+from tests.support.gateways import get_json, read_page_radios, run_gateway, send_request
 from tests.support.live_mesh import LiveMesh, wait_until
 from tests.support.meshtastic_client import Error, open_client
 from tests.support.mqtt_client import MqttClient
 from tests.support.scripted_servers import ScriptedTakServer
 from tests.support.servers import BridgeGateway, Mosquitto
-from tests.support.stub_node import add_emergency, remove_cells
+from tests.support.stub_node import add_emergency, create_view, remove_cells
 
 
 @pytest.fixture
@@ -356,3 +357,26 @@ def test_meshtastic_call_says_that_it_is_not_the_newest_after_a_reconnection(stu
                 texts.append(read_alert(client))
     assert '"second"' in texts[0] and texts[0].endswith("It has ended.")
     assert '"first"' in texts[1] and texts[1].endswith("That radio has made a later call.")
+
+
+def test_radio_that_gets_a_removed_radios_name_does_not_get_its_call(stub_node, broker):
+    def read_calls():
+        features = get_json(gateway, "/export.geojson")["features"]
+        return {each["id"]: each["properties"]["emergency"] for each in features}
+
+    views, removed_name = stub_node.views, "engine (removed, address 4)"
+    with (
+        run_gateway("web", stub_node.data_directory, "base") as gateway,
+        MqttClient(broker, "m") as client,
+        start_mqtt_gateway(stub_node, broker),
+    ):
+        stub_node.views = [*views, add_emergency(create_view(4, "engine"), 1, "old call")]
+        client.wait_for_json("nodes/engine/emergency")
+        wait_until(lambda: read_calls().get(4))
+        stub_node.views = [*views, create_view(5, "engine")]  # After a restore and `roster add`.
+        wait_until(lambda: 5 in read_calls() and not read_calls()[5])
+        assert read_calls()[4] == "old call"
+        wait_until(lambda: send_request(gateway, "/log/events.csv")[1].count("joined") == 2)
+        assert removed_name in send_request(gateway, "/log/tracks.gpx")[1]
+        client.wait_for_json(f"nodes/{quote(removed_name)}/emergency", is_last_known=True)
+        client.wait_for_text("nodes/engine/emergency", None)

@@ -60,6 +60,11 @@ def shorten_text(text: str, max_size_bytes: int) -> str:
     return (words if len(words) >= len(start) // 2 else start) + ELLIPSIS
 
 
+def format_removed_name(name: str, address: int) -> str:
+    """Name a radio that a restore has removed, once another has been added under `name`."""
+    return f"{name} (removed, address {address})"
+
+
 def wrap_longitude(longitude: float) -> float:
     return math.remainder(longitude, 360)
 

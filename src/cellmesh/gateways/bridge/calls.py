@@ -12,7 +12,12 @@ from cellmesh.client.model import Call, Cell, NodeView, Position
 from cellmesh.client.places import get_version_order
 from cellmesh.gateways.bridge.feed import Feed
 from cellmesh.gateways.bridge.items import Alert
-from cellmesh.gateways.presentation import get_emergency_cell, list_omitted_call_ids, map_late_calls
+from cellmesh.gateways.presentation import (
+    format_removed_name,
+    get_emergency_cell,
+    list_omitted_call_ids,
+    map_late_calls,
+)
 
 MAX_CALL_COUNT = 40  # For each radio. It is over twice what a node lists.
 
@@ -64,13 +69,24 @@ class CallTracker:
                 has_ended = alert.call_id in omitted_ids or _is_converted_call_replaced(alert, view)
                 self._record_unlisted(_end_alert(alert, view) if has_ended else alert)
 
-    def record_addresses(self, addresses: set[int]) -> None:
-        """Call with all that the node lists."""
+    def record_addresses(self, names: dict[int, str]) -> None:
+        """Call with all radios that the node lists, by address."""
         with self._feed.lock:
-            for address in self._alert_keys.keys() - addresses:
+            for address in self._alert_keys.keys() - names.keys():
                 for alert in self._get_alerts(address).values():
-                    self._record_unlisted(alert)
+                    is_name_taken = alert.is_active and alert.name in names.values()
+                    self._record_unlisted(self._rename_alert(alert) if is_name_taken else alert)
         self.is_reading_history = False
+
+    def _rename_alert(self, alert: Alert) -> Alert:
+        """It keeps its name until the server has it."""
+        if not self._feed.is_shown(alert):
+            return alert
+        self._feed.evict_item(alert)
+        alert = replace(alert, name=format_removed_name(alert.name, alert.address))
+        self._feed.record_shown([alert])
+        self._alert_keys[alert.address][alert.call_id] = alert.key
+        return alert
 
     def _get_alerts(self, address: int) -> dict[str, Alert]:
         keys = self._alert_keys.get(address, {})

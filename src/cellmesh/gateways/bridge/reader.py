@@ -92,7 +92,7 @@ class NodeReader(NodeFollower):
             if radio.name not in names:
                 cells = radio.last_known | radio.cells
                 self._feed.set_item(replace(radio, state="catching_up", cells={}, last_known=cells))
-        self._call_tracker.record_addresses({view.address for view in views})
+        self._call_tracker.record_addresses({view.address: view.name for view in views})
         self.update_markers()
 
     def update_markers(self) -> None:

@@ -93,8 +93,7 @@ class BrokerSession:
             while True:
                 self._wake_event.clear()
                 items = feed.take_changes(include_unchanged=not is_complete)
-                alerts = [item for item in items if isinstance(item, Alert)]
-                payloads = self._announce_calls(alerts) | self._encode_items(items)
+                payloads = self._announce_calls(items) | self._encode_items(items)
                 if not is_complete:
                     # Before the node has been read, a listed topic may still be current.
                     is_complete = any(isinstance(item, NodeStatus) for item in items)
@@ -116,9 +115,12 @@ class BrokerSession:
         self._connection.unsubscribe(OWNED_TOPIC_FILTERS)
         self._payloads = self._listed_payloads.copy()
 
-    def _announce_calls(self, alerts: list[Alert]) -> dict[str, bytes]:
+    def _announce_calls(self, items: list[Item]) -> dict[str, bytes]:
         """Publish each new call, even one that has ended. Return the payloads that then apply."""
         feed = self._bridge.feed
+        alerts = [item for item in items if isinstance(item, Alert)]
+        evicted_items = (item.item for item in items if isinstance(item, Eviction))
+        names = [each.name for each in (*alerts, *evicted_items) if isinstance(each, Alert)]
         new_alerts = {
             encode_emergency(each.name, each): [each]
             for each in alerts
@@ -129,13 +131,13 @@ class BrokerSession:
         )
         self._payloads.update(new_alerts.keys())
         # Of a radio's active calls, the topic has that of its readable cell, or else its newest.
-        all_alerts = sort_calls(feed.list_items(Alert) if alerts else ())
+        all_alerts = sort_calls(feed.list_items(Alert) if names else ())
         shown_alerts = {
             each.name: each
             for each in sorted(all_alerts, key=lambda alert: not alert.is_last_known)
             if each.is_active and (feed.is_shown(each) or each.is_converted)
         }
-        return dict(encode_emergency(each.name, shown_alerts.get(each.name)) for each in alerts)
+        return dict(encode_emergency(name, shown_alerts.get(name)) for name in names)
 
     def _encode_items(self, items: list[Item]) -> dict[str, bytes]:
         payloads: dict[str, bytes] = {}

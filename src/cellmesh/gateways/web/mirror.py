@@ -237,6 +237,9 @@ class NodeMirror(NodeFollower):
         request_time_s = time.monotonic()
         views = node.list_nodes()
         uptime_s = (request_time_s - self._boot_monotonic_s) * speed
+        for address, name in self._sighting_log.rename_removed_radios(views).items():
+            self.incident_log.record_name(address, self._sighting_log.sightings[address].name)
+            self._roster_recorder.remove_name(name)
         self._sighting_log.record_views(views, speed, request_time_s, uptime_s)
         sightings = self._sighting_log.sightings
         convert_age = partial(convert_age_to_timestamp, speed=speed, request_time_s=request_time_s)

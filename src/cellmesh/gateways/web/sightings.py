@@ -10,6 +10,7 @@ import msgspec
 
 from cellmesh.client.model import NodeInfo, NodeView
 from cellmesh.errors import InputError
+from cellmesh.gateways.presentation import format_removed_name
 from cellmesh.gateways.web.database import open_database
 from cellmesh.gateways.web.radio_record import (
     GONE_TIMEOUT_S,
@@ -130,6 +131,17 @@ class SightingLog:
             self._unreported_addresses.clear()
         self.node_boot_ids = info.boot_ids
         self._is_status_recovered = "status" in info.recovered_cells
+
+    def rename_removed_radios(self, views: list[NodeView]) -> dict[int, str]:
+        """Rename each unlisted radio whose name a listed one has. Return those names by address."""
+        sightings, names = self.sightings.copy(), {view.name for view in views}
+        unlisted = (sightings[each] for each in sightings.keys() - {v.address for v in views})
+        old_names = {each.address: each.name for each in unlisted if each.name in names}
+        for address, name in old_names.items():
+            new_name = format_removed_name(name, address)
+            sightings[address] = msgspec.structs.replace(sightings[address], name=new_name)
+        self._set_sightings(sightings)
+        return old_names
 
     def record_views(
         self,

@@ -45,7 +45,8 @@ class LogRange:
     end_time: float = math.inf
 
     def iterate_tracks(self) -> Iterator[tuple[str, list[Fix]]]:
-        names = self.store.read_names() | dict(enumerate(self.node_names))
+        names = self.store.read_names()  # A manifest has only a placeholder for a removed radio.
+        names |= {k: name for k, name in enumerate(self.node_names) if name != f"address-{k}"}
         for address in self.store.read_last_fixes(self.end_time):
             if track := self.store.read_track(address, self.start_time, self.end_time):
                 yield names.get(address, f"address-{address}"), track

@@ -159,6 +159,10 @@ class IncidentLog:
             text = _describe_roster_change(change)
             self._index.put_event(replace(event, text=text, roster_change=change))
 
+    def record_name(self, address: int, name: str) -> None:
+        with self._lock:
+            self._record_name(address, name)
+
     def record_view(
         self, view: NodeView, sighting: Sighting, convert_age: Callable[[float], float] | None
     ) -> None:
@@ -176,7 +180,7 @@ class IncidentLog:
         status = last_known.status or view.status
         position = last_known.position or view.position
         with self._lock:
-            self._record_name(view)
+            self._record_name(view.address, view.name)
             written_at = get_write_time(get_emergency_cell(view))
             self._calls.record_view(view, sighting, written_at, convert_age is not None)
             if convert_age is None:
@@ -193,15 +197,15 @@ class IncidentLog:
             if event.key not in self._index.events:
                 self._index.put_event(event)
 
-    def _record_name(self, view: NodeView) -> None:
+    def _record_name(self, address: int, name: str) -> None:
         """A node calls a new radio by its address until it has the name."""
-        if self._names.get(view.address) == view.name:
+        if self._names.get(address) == name:
             return
-        self._names[view.address] = view.name
-        self.store.add_name(view.address, view.name)
+        self._names[address] = name
+        self.store.add_name(address, name)
         for alarm in list(self._index.open_alarms.values()):
-            if alarm.address == view.address:
-                self._index.put_event(replace(alarm, name=view.name))
+            if alarm.address == address:
+                self._index.put_event(replace(alarm, name=name))
 
     def _record_streamed_status(self, sighting: Sighting, cell: Cell[str] | None) -> None:
         current = self._index.get_current_event(sighting.name, "status")

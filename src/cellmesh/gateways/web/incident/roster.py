@@ -35,6 +35,10 @@ class RosterRecorder:
                 self._note_change(view.name, change)
                 self._log.record_roster_change(view.name, change)
 
+    def remove_name(self, name: str) -> None:
+        """The next radio with `name` is a new one."""
+        self._fields.pop(name, None)
+
     def _note_change(self, name: str, change: RosterChange) -> None:
         self._fields[name] = change.new
         self._logged_versions.add((name, change.version))
