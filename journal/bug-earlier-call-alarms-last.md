@@ -13,5 +13,5 @@
 | No alarm for an overtaken call | Rejected. Nobody at that gateway may have seen it. |
 | Mark it, and sort what can be sorted | Chosen. |
 
-- **What remains:** A connected TAK, MQTT or Meshtastic client still gets the later call first.
+- **What remains:** A connected TAK, MQTT or Meshtastic client still gets the later call first. `test_calls_from_an_outage_alarm_in_their_order` is the expected failure.
 - **Test:** `test_call_that_its_successor_has_overtaken_is_marked_in_every_client`, `test_overtaken_calls_are_marked_and_stand_in_their_radios_order`.

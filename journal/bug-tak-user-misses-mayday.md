@@ -22,3 +22,5 @@ These repeats first [overtook a reconnected user's replay](bug-tak-repeat-overta
   The doubling adds 13 repeats in a change's first day, whatever the number of users.
 - **Test:** `test_user_who_was_briefly_disconnected_gets_what_it_missed`, `test_user_whose_link_loses_each_replay_gets_a_chat_later`,
   `test_chat_is_repeated_without_a_report`.
+- **Still open:** Each chat's repeats have their own times, so those that a link has lost can arrive newest first. Repeating all earlier chats with each
+  would cost the whole history every few seconds. `test_chats_that_a_failing_link_has_lost_arrive_in_order_at_the_next_report` is the expected failure.

@@ -16,6 +16,7 @@ from tests.support.gateways import get_json, read_page_radios, run_gateway, send
 from tests.support.live_mesh import LiveMesh, wait_until
 from tests.support.meshtastic_client import Error, open_client
 from tests.support.mqtt_client import MqttClient
+from tests.support.open_bugs import check_limit, expect_miss
 from tests.support.scripted_servers import ScriptedTakServer
 from tests.support.servers import BridgeGateway, Mosquitto
 from tests.support.stub_node import add_emergency, create_view, remove_cells
@@ -380,3 +381,17 @@ def test_radio_that_gets_a_removed_radios_name_does_not_get_its_call(stub_node, 
         assert removed_name in send_request(gateway, "/log/tracks.gpx")[1]
         client.wait_for_json(f"nodes/{quote(removed_name)}/emergency", is_last_known=True)
         client.wait_for_text("nodes/engine/emergency", None)
+
+
+@expect_miss("a radio's present call does not wait for the log of its earlier ones")
+def test_calls_from_an_outage_alarm_in_their_order(stub_node, broker):
+    """The views are those of a node that was off, and gets the present call before the log."""
+    view = add_emergency(add_emergency(stub_node.views[1], 1, "first"), 2, "second")
+    with MqttClient(broker, "m") as client, start_mqtt_gateway(stub_node, broker):
+        client.wait_for_text("status", "online")
+        stub_node.set_view(replace(view, calls=view.calls[1:]))
+        client.wait_for_json("nodes/ana/emergency")
+        stub_node.set_view(view)
+        client.wait_for_json("nodes/ana/calls/7-1", next_call_id="7-2")
+        wait_until(lambda: list_mqtt_texts(client, "ana")[-1] == "second")
+        check_limit([list_mqtt_texts(client, "ana").index("first")], promised=0, tolerated=1)

@@ -11,6 +11,7 @@ from cellmesh.gateways.tak.connection import TakConnection
 from cellmesh.gateways.tak.parsing import get_timestamp
 from cellmesh.gateways.tak.replay import ReplayLog
 from tests.support.live_mesh import wait_until
+from tests.support.open_bugs import check_limit, expect_miss
 from tests.support.scripted_servers import ScriptedTakServer
 from tests.support.servers import BridgeGateway
 from tests.support.stub_node import create_view
@@ -97,3 +98,21 @@ def test_users_who_join_together_share_the_refreshes_of_a_large_mesh(stub_node):
         duration_s = time.monotonic() - start_time_s
         refresh_count = sum(each.get("uid").endswith("-999") for each in server.events)
     assert refresh_count <= 3 + duration_s / 50
+
+
+@expect_miss("nothing tells the gateway that a user's link has lost the replays of its reports")
+def test_chats_that_a_failing_link_has_lost_arrive_in_order_at_the_next_report():
+    """The user's reports arrive every 10 s throughout, but nothing reaches it for 130 s."""
+    log, items, arrival_times_s = ReplayLog(), {1: Outage(0, 1), 50: Outage(1, 2)}, {}
+    for now_s in range(400):
+        if now_s % 10 == 0:
+            log.record_report("uid", 60, now_s)
+        if now_s in items:
+            log.record_item(items[now_s], None)
+        for item in log.take_replay(now_s, now_s >= log.replay_time_s):
+            if now_s > 130:
+                arrival_times_s.setdefault(item, now_s)
+    first_s, second_s = (arrival_times_s[each] for each in items.values())
+    check_limit(
+        [first_s - 130, second_s - 130, first_s - second_s + 10], promised=10, tolerated=130
+    )
