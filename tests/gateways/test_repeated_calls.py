@@ -3,21 +3,23 @@
 import contextlib
 import json
 import signal
+from urllib.parse import quote
 
 import pytest
 from meshtastic.protobuf.portnums_pb2 import PortNum
 from msgspec.structs import replace
 
-from cellmesh.client.model import Call, LateCells
+from cellmesh.client.model import Call, LateCells, Telemetry
 from cellmesh.gateways.meshtastic.schema import ONLY_NODES_CONFIG_ID
 from cellmesh.gateways.presentation import map_late_calls
-from tests.support.gateways import run_gateway
+from tests.support.gateways import get_json, read_page_radios, run_gateway, send_request
 from tests.support.live_mesh import LiveMesh, wait_until
 from tests.support.meshtastic_client import Error, open_client
 from tests.support.mqtt_client import MqttClient
+from tests.support.open_bugs import check_limit, expect_miss
 from tests.support.scripted_servers import ScriptedTakServer
 from tests.support.servers import BridgeGateway, Mosquitto
-from tests.support.stub_node import add_emergency, remove_cells
+from tests.support.stub_node import add_emergency, create_view, remove_cells
 
 
 @pytest.fixture
@@ -291,3 +293,105 @@ def test_omitted_call_ends_but_a_lost_one_stays_active(stub_node, broker):
         assert read_alert(client).endswith("It has made another call.")
         mqtt_client.wait_for_json("nodes/ana/calls/7-21", active=False)
         mqtt_client.wait_for_json("nodes/ana/calls/7-20", active=True)
+
+
+@pytest.mark.parametrize("other_session", [6, 7])
+def test_call_that_a_restored_node_lacks_is_not_taken_for_an_omitted_one(
+    stub_node, broker, other_session
+):
+    def set_other_call(sequence):
+        """The node lists only this ended call, and has omitted older ones."""
+        call = Call(f"{other_session}-{sequence}", f"other {sequence}", False)
+        view = replace(original, calls=(call,), omitted_call_count=2)
+        stub_node.set_view(add_emergency(view, sequence, "", active=False))
+        wait_until(lambda: call.text in str(list_page_alarms()))
+        mqtt_client.wait_for_json(f"nodes/ana/calls/{call.call_id}")
+        server.wait_for_chat(call.text)
+
+    def list_page_alarms():
+        alarms = get_json(web_gateway, "/api/events")["alarms"]
+        return [(each["text"], each["ended_at"] is None) for each in alarms]
+
+    def wait_for_page_poll():
+        """Only a poll ends an unlisted call. The first one may precede the change."""
+        for battery_percent in (1, 2):
+            telemetry = replace(original.telemetry, value=Telemetry(battery_percent, 0))
+            stub_node.views[2] = replace(stub_node.views[2], telemetry=telemetry)
+            wait_until(
+                lambda x=battery_percent: (
+                    read_page_radios(web_gateway)["ben"]["battery_percent"] == x
+                )
+            )
+
+    original = stub_node.views[1]
+    with (
+        run_gateway("web", stub_node.data_directory, "base") as web_gateway,
+        connect_all_clients(stub_node, broker) as (server, mqtt_client, client),
+    ):
+        stub_node.set_view(add_emergency(original, 40, "trapped"))
+        read_alert(client)
+        mqtt_client.wait_for_json("nodes/ana/calls/7-40", active=True)
+        wait_until(lambda: list_tak_texts(server) and list_page_alarms())
+
+        set_other_call(19)  # As in the backup.
+        wait_for_page_poll()
+        assert ("trapped", True) in list_page_alarms()
+        assert mqtt_client.wait_for_json("nodes/ana/calls/7-40")["active"]
+        assert not any('"trapped" of ana has ended' in each for each in server.list_chat_texts())
+        assert read_alert(client).endswith("It has made another call.")
+
+        set_other_call(60)
+        wait_until(lambda: ("trapped", False) in list_page_alarms())
+        mqtt_client.wait_for_json("nodes/ana/calls/7-40", active=False)
+
+
+def test_meshtastic_call_says_that_it_is_not_the_newest_after_a_reconnection(stub_node):
+    view = stub_node.views[1]
+    for sequence, text in enumerate(("first", "second", ""), 1):
+        view = add_emergency(view, sequence, text, active=bool(text))
+    texts = []
+    with run_gateway("meshtastic", stub_node.data_directory, "base") as gateway:
+        for calls in (view.calls[1:], view.calls):
+            stub_node.set_view(replace(view, calls=calls))
+            with open_client(gateway) as client:
+                client.read_handshake(ONLY_NODES_CONFIG_ID)  # A phone app never confirms a read.
+                texts.append(read_alert(client))
+    assert '"second"' in texts[0] and texts[0].endswith("It has ended.")
+    assert '"first"' in texts[1] and texts[1].endswith("That radio has made a later call.")
+
+
+def test_radio_that_gets_a_removed_radios_name_does_not_get_its_call(stub_node, broker):
+    def read_calls():
+        features = get_json(gateway, "/export.geojson")["features"]
+        return {each["id"]: each["properties"]["emergency"] for each in features}
+
+    views, removed_name = stub_node.views, "engine (removed, address 4)"
+    with (
+        run_gateway("web", stub_node.data_directory, "base") as gateway,
+        MqttClient(broker, "m") as client,
+        start_mqtt_gateway(stub_node, broker),
+    ):
+        stub_node.views = [*views, add_emergency(create_view(4, "engine"), 1, "old call")]
+        client.wait_for_json("nodes/engine/emergency")
+        wait_until(lambda: read_calls().get(4))
+        stub_node.views = [*views, create_view(5, "engine")]  # After a restore and `roster add`.
+        wait_until(lambda: 5 in read_calls() and not read_calls()[5])
+        assert read_calls()[4] == "old call"
+        wait_until(lambda: send_request(gateway, "/log/events.csv")[1].count("joined") == 2)
+        assert removed_name in send_request(gateway, "/log/tracks.gpx")[1]
+        client.wait_for_json(f"nodes/{quote(removed_name)}/emergency", is_last_known=True)
+        client.wait_for_text("nodes/engine/emergency", None)
+
+
+@expect_miss("a radio's present call does not wait for the log of its earlier ones")
+def test_calls_from_an_outage_alarm_in_their_order(stub_node, broker):
+    """The views are those of a node that was off, and gets the present call before the log."""
+    view = add_emergency(add_emergency(stub_node.views[1], 1, "first"), 2, "second")
+    with MqttClient(broker, "m") as client, start_mqtt_gateway(stub_node, broker):
+        client.wait_for_text("status", "online")
+        stub_node.set_view(replace(view, calls=view.calls[1:]))
+        client.wait_for_json("nodes/ana/emergency")
+        stub_node.set_view(view)
+        client.wait_for_json("nodes/ana/calls/7-1", next_call_id="7-2")
+        wait_until(lambda: list_mqtt_texts(client, "ana")[-1] == "second")
+        check_limit([list_mqtt_texts(client, "ana").index("first")], promised=0, tolerated=1)

@@ -26,6 +26,7 @@ from cellmesh.gateways.web.incident.records import (
     get_order,
 )
 from cellmesh.gateways.web.incident.store import IncidentStore
+from cellmesh.gateways.web.message_entry import MessageEntry
 from cellmesh.gateways.web.radio_record import Sighting
 
 RECENT_EVENT_COUNT = 200
@@ -136,26 +137,31 @@ class IncidentLog:
                 self.store.add_name(address, name)
 
     def record_message(self, message: InboxMessage) -> None:
-        with self._lock:
-            if message.urgent and message.message_id not in self._index.events:
-                fields = (message.sender, message.received_at, message.text, message.sent_at)
-                event = Event(message.message_id, "urgent_message", *fields, message.position)
-                self._index.put_event(replace(event, address=message.sender_address))
+        if message.urgent:
+            fields = (message.sender, message.received_at, message.text, message.sent_at)
+            event = Event(message.message_id, "urgent_message", *fields, message.position)
+            self._add_new_event(replace(event, address=message.sender_address))
+
+    def record_sent_message(self, entry: MessageEntry, own_address: int) -> None:
+        """Raise an alarm for it. The node's position need not be its author's."""
+        fields = (entry.sender, entry.timestamp, entry.text, entry.sent_at)
+        self._add_new_event(Event(entry.key, "urgent_message", *fields, address=own_address))
 
     def record_place(self, change: LoggedPlace) -> None:
         kind: EventKind = "place_deleted" if change.is_deleted else "place"
         key, place = change.change_key, change.place
         fields = (change.owner, time.time(), place.name, change.written_at, compute_centre(place))
-        with self._lock:
-            if key not in self._index.events:
-                order = get_order(change.version)
-                self._index.put_event(Event(key, kind, *fields, order, place=place))
+        self._add_new_event(Event(key, kind, *fields, get_order(change.version), place=place))
 
     def record_roster_change(self, name: str, change: RosterChange) -> None:
         event = Event(secrets.token_hex(8), "roster", name, time.time())
         with self._lock:
             text = _describe_roster_change(change)
             self._index.put_event(replace(event, text=text, roster_change=change))
+
+    def record_name(self, address: int, name: str) -> None:
+        with self._lock:
+            self._record_name(address, name)
 
     def record_view(
         self, view: NodeView, sighting: Sighting, convert_age: Callable[[float], float] | None
@@ -174,7 +180,7 @@ class IncidentLog:
         status = last_known.status or view.status
         position = last_known.position or view.position
         with self._lock:
-            self._record_name(view)
+            self._record_name(view.address, view.name)
             written_at = get_write_time(get_emergency_cell(view))
             self._calls.record_view(view, sighting, written_at, convert_age is not None)
             if convert_age is None:
@@ -186,15 +192,20 @@ class IncidentLog:
             if position is not None and position.version == sighting.position_version:
                 self._record_fix(sighting, get_write_time(position))
 
-    def _record_name(self, view: NodeView) -> None:
+    def _add_new_event(self, event: Event) -> None:
+        with self._lock:
+            if event.key not in self._index.events:
+                self._index.put_event(event)
+
+    def _record_name(self, address: int, name: str) -> None:
         """A node calls a new radio by its address until it has the name."""
-        if self._names.get(view.address) == view.name:
+        if self._names.get(address) == name:
             return
-        self._names[view.address] = view.name
-        self.store.add_name(view.address, view.name)
+        self._names[address] = name
+        self.store.add_name(address, name)
         for alarm in list(self._index.open_alarms.values()):
-            if alarm.address == view.address:
-                self._index.put_event(replace(alarm, name=view.name))
+            if alarm.address == address:
+                self._index.put_event(replace(alarm, name=name))
 
     def _record_streamed_status(self, sighting: Sighting, cell: Cell[str] | None) -> None:
         current = self._index.get_current_event(sighting.name, "status")
