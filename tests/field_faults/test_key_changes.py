@@ -191,10 +191,6 @@ def test_radios_with_two_revocations_in_force_share_one_budget_for_their_answers
     assert 0 < count_announcements(mesh, radios, 1200) < 100  # With a budget each, about 150.
 
 
-class RosterLagError(AssertionError):
-    pass
-
-
 def measure_entry_delay_s(seed, output_directory):
     """An entry is signed in a cut-off end of a chain, which heals as both ends have a backlog."""
     names = ["ana", *(f"hop-{index}" for index in range(6)), "ben"]
@@ -214,13 +210,9 @@ def measure_entry_delay_s(seed, output_directory):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    strict=True, raises=RosterLagError, reason="journal/bug-roster-converges-late.md"
-)
 def test_entry_that_a_chain_missed_is_repaired_during_a_backlog(tmp_path):
     delays_s = [measure_entry_delay_s(seed, tmp_path / str(seed)) for seed in range(1, 11)]
-    if max(delays_s) > 120:
-        raise RosterLagError(f"{delays_s=}")
+    assert max(delays_s) <= 120
 
 
 class StalledBacklogError(AssertionError):

@@ -356,6 +356,10 @@ def test_call_of_an_unknown_radio_brings_its_name(start_mesh):
     assert miss_addition_and_message(start_mesh, urgent=True) == "dev"
 
 
+def test_routine_message_of_an_unknown_radio_brings_its_name(start_mesh):
+    assert miss_addition_and_message(start_mesh) == "dev"
+
+
 class PlaceholderNameError(AssertionError):
     pass
 
@@ -363,8 +367,19 @@ class PlaceholderNameError(AssertionError):
 @pytest.mark.xfail(
     strict=True, raises=PlaceholderNameError, reason="journal/bug-added-radio-misnamed.md"
 )
-def test_routine_message_of_an_unknown_radio_brings_its_name(start_mesh):
-    name = miss_addition_and_message(start_mesh)
+def test_message_heard_from_an_unknown_radio_itself_has_its_name(start_mesh):
+    mesh = start_mesh(walk_in_names=("dev",))
+    mesh.apply_action("crash", ["ben"])
+    mesh.apply_action("start", ["dev"])
+    mesh.wait_until(lambda: mesh.get_owner("ridge", "dev"), 120)
+    mesh.advance(100)
+    for name in ("ridge", "ana", "cho"):
+        mesh.set_link_blocked(name, "ben", True)
+    mesh.apply_action("start", ["ben"])
+    mesh.wait_until(lambda: view_roster(mesh, "ben").has_clock, 120)
+    mesh.send_message("dev", "#all", "hello")
+    wait_for_text(mesh, "ben", "hello")
+    name = mesh.read_inbox("ben")[-1].event.sender_name
     assert name in ("dev", "address-4")
     if name != "dev":
         raise PlaceholderNameError(name)

@@ -34,6 +34,7 @@ from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame
 from cellmesh.protocol.sync.index import list_topics
 from cellmesh.protocol.sync.liveness import Liveness
+from cellmesh.protocol.sync.missed_changes import list_missed_changes
 from cellmesh.protocol.sync.queue import (
     FRESH_ROUNDS,
     URGENT_EXPOSURE,
@@ -84,6 +85,7 @@ EARLY_SUMMARY_SCORE = 3  # Of the cells in a backlog. At 1, nearly every turn ha
 ANSWER_RATE_SHARE = 0.22  # Of each turn.
 ANSWER_CAPACITY_TURNS = 3.0
 MAX_PARALLEL_DEMAND = 0.3  # One answer of a near repeater then stops the others.
+IDENTITY_INTERVAL_LAPS = 4  # Between two answers with it. It takes 40% of a turn.
 MAX_HEADER_COUNT = 8  # With an answer.
 PUSHED_HEADER_SHARE = 0.5  # Of the pushes, for each further header.
 REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pushed records.
@@ -123,6 +125,7 @@ class Relay:
         self._readers: dict[int, tuple[int, int]] = {}  # By address: the boot's id, and when heard.
         self._topics_us: dict[int, int] = {}  # When this relay last heard a reader of each.
         self._sent_turns: deque[tuple[int, list[Key]]] = deque(maxlen=grid.colour_count)
+        self._identities_sent_us: dict[int, int] = {}  # By walk-in, on the mesh clock.
         self._own_queued_us: dict[Key, int] = {}
         self._end_repeats_us: dict[Cell, int] = {}
         self._end_exposures: dict[Record, float] = {}  # Of each of those, before its last repeat.
@@ -172,6 +175,9 @@ class Relay:
         if is_returned:
             self.rows.note_returned_reader(now_us)
             self._repair.cursor.note_return()
+        if not self.queue.has_parallel_paths():  # A backlog delays the summaries that show them.
+            for cell in list_missed_changes(self._grid, self._state, sender, now_us):
+                self.queue.request_record(cell, 1, now_us)
         if (member := self._state.directory.get_member(sender)) is None:
             return
         for topic in map_recipient_names(self._context.network, member):
@@ -545,10 +551,20 @@ class Relay:
             if is_present or not body.add_item(update, purpose, reserved_bits):
                 return
 
-    def _attach_identity(self, body: FrameBody, update: Update) -> tuple[Update, ...]:
-        """A reader shows an urgent message at once, under a placeholder if it lacks the name."""
+    def _attach_identity(
+        self, body: FrameBody, update: Update, is_answer: bool = False
+    ) -> tuple[Update, ...]:
+        """A reader shows a channel's or an urgent message at once, if need be under a placeholder.
+
+        One that has missed a message may well have missed the name.
+        """
         record = update.content
-        if not (isinstance(record, Message) and record.is_urgent and record.body is not None):
+        if not isinstance(record, Message) or record.body is None:
+            return ()
+        interval_us = IDENTITY_INTERVAL_LAPS * self._grid.turn_interval_us
+        sent_us = self._identities_sent_us.get(record.owner, DISTANT_PAST_US)
+        is_due = is_answer and body.origin.time_us > sent_us + interval_us
+        if not (record.is_urgent or (is_due and not is_direct(record.recipient))):
             return ()
         identity = self._state.store.cells[MEMBER][record.owner]
         updates = (each for each in body.items if isinstance(each, Update))
@@ -573,9 +589,11 @@ class Relay:
             item_purpose = None if item.is_pushed else purpose
             if any(
                 body.add_item(each, item_purpose, item_reserve_bits)
-                for each in (*self._attach_identity(body, update), update)
+                for each in (*self._attach_identity(body, update, item_purpose is not None), update)
             ):
                 item.offset = 0
+                if body.items[-1] != update:  # It has the identity.
+                    self._identities_sent_us[item.record.owner] = body.origin.time_us
                 self.queue.note_send(item, 1)
                 if isinstance(item.record, Message):
                     self._add_headers(body, item.record, item_purpose, item_reserve_bits)
