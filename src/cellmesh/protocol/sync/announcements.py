@@ -47,11 +47,14 @@ from cellmesh.protocol.wire.key_query_codec import (
 ANSWERING_RELAY_COUNT = 2  # About so many of the relays in range answer one refused frame.
 MEMBER_RATE_FACTOR = 8  # Of the budgets' rate, for a gone timeout after a member is first refused.
 ANSWER_RESERVE_TURNS = 6  # The announcements in turns leave so much of the budget to the answers.
+REPLY_RESERVE_TURNS = 2  # The other answers leave so much to the replies to queries.
 REFUND_TURN_COUNT = 3  # For each node that joins the key, which no revoked radio can feign.
 MEMBER_PASS_COUNT = 4  # For one refused frame, because a lossy link also loses most of those.
 ANSWERS_PER_ANNOUNCEMENT = 6  # The others are queries. On a lossy link, a handshake fails more.
 LONG_TURN_PROBABILITY = 0.7  # Such a turn lasts into the next slot, which may always be in use.
 REPEATER_CONTENDER_COUNT = 2  # Beside the relays. A repeater reaches most, so it answers first.
+RANK_HALVING_DB = 12  # A node that is so much nearer to its receiver has half the contenders,
+MAX_PEER_COUNT = 16  # down to about a crew.
 MAX_INVENTORY_COUNT = 4  # Of the other revocations that an announcement names.
 
 
@@ -72,10 +75,12 @@ class KeyAnnouncer:
         self._grid = grid
         self._state = state
         self._framer = framer
+        self._is_dense = grid.lane_count >= 2
         self._holders = KeyHolders(grid, state.clock, framer)
         self._fragmenter = Fragmenter(context.network)  # Its fragments are not trusted.
         self._announcements: dict[Cell, _Announcement] = {}  # The next one is the first.
         self._reply: Cell | KeyQuery | None = None  # For the time that a query has reserved.
+        self._margins_db: dict[int, float] = {}  # Of the last refused frame of each address.
         self._unknown_key_senders: set[int] = set()  # They may hold what this node lacks.
         self._is_turn_due = self._is_budget_awaited = self._is_boot_request_due = False
         self._own_budget = AnnouncementBudget(context, grid)
@@ -94,14 +99,20 @@ class KeyAnnouncer:
 
     @property
     def _is_query_next(self) -> bool:
-        """Under a duty cycle limit the channel is idle, so the first answer is an announcement."""
-        if self._has_started_pass or self._is_boot_request_due:
+        """In a dense mesh, a query would silence few of the nodes that interfere.
+
+        Under a duty cycle limit the channel is idle, so the first answer is an announcement.
+        """
+        if self._is_dense or self._has_started_pass or self._is_boot_request_due:
             return False
         count = self._answer_count + (not self._grid.are_turns_limited)
         return count % ANSWERS_PER_ANNOUNCEMENT != 0
 
-    def receive_refused_frame(self, payload: bytes, request_us: int, now_us: int) -> None:
+    def receive_refused_frame(
+        self, payload: bytes, margin_db: float, request_us: int, now_us: int
+    ) -> None:
         """Take a frame that `Framer` has refused. Raises MalformedFrameError."""
+        self._margins_db[read_sender(payload)] = margin_db
         announcement_key = self._framer.keys.announcement_key
         opened = open_frame(announcement_key, payload, 0) if has_clock_header(payload) else None
         if opened is None:
@@ -139,7 +150,7 @@ class KeyAnnouncer:
         context, turn_size_bytes = self._context, self._grid.sizes_bytes[SlotKind.TURN]
         size_bytes = get_long_size_bytes(context, self._grid)
         is_long = not self._has_started_pass and context.rng.random() < LONG_TURN_PROBABILITY
-        is_long &= balance_us >= context.radio.airtime_us[size_bytes]
+        is_long &= not self._is_dense and balance_us >= context.radio.airtime_us[size_bytes]
         body = self._create_body(slot, size_bytes if is_long else turn_size_bytes)
         self._add_revocation(body, next(iter(self._announcements)), now_us)
         self._is_turn_due = self._has_started_pass
@@ -182,10 +193,21 @@ class KeyAnnouncer:
             return next(iter(self._announcements))
         if self.queries.has_requests:
             return KeyQuery(self.queries.supplier, True)
-        for announcement in self._announcements.values():
-            responder = max(announcement.refused_us, key=announcement.refused_us.__getitem__)
-            return KeyQuery(responder, responder in self._unknown_key_senders)
-        return None
+        if (responder := self._choose_responder(now_us)) is None:
+            return None
+        return KeyQuery(responder, responder in self._unknown_key_senders)
+
+    def _choose_responder(self, now_us: int) -> int | None:
+        """Prefer a near one, whose frames are captured. The jitter passes over one-way links."""
+        rng, announcement = self._context.rng, next(iter(self._announcements.values()), None)
+        receivers = announcement.refused_us.items() if announcement else ()
+        awaited = [each for each in receivers if self._holders.is_awaited(*each, now_us)]
+        since_us = max((refused_us for _, refused_us in awaited), default=0) - self._grid.lap_us
+        return max(
+            (address for address, refused_us in awaited if refused_us >= since_us),
+            key=lambda address: self._margins_db[address] + RANK_HALVING_DB * rng.random(),
+            default=None,
+        )
 
     def _drop_needless_announcements(self, now_us: int) -> bool:
         """Drop those whose receivers have all joined or fallen silent. Return whether any stay."""
@@ -286,11 +308,14 @@ class KeyAnnouncer:
         lacking = holders.list_lacking_revocations(sender, None, now_us)
         if not lacking:
             self._note_lag(sender, header.slot, request_us)
+        is_answer = CallMarker in map(type, items)
         for version in holders.list_revocations(now_us):
             is_sent = get_short_fingerprint(version) in sent
-            if is_sent and isinstance(items[0], CallMarker):
+            if is_sent and is_answer:
                 self._answer_budget.spend_airtime(len(body) + count_overhead_bytes(True), now_us)
-            if is_sent and version in self._announcements:
+            # In a dense mesh, some turn is always heard, and may never reach this node's receiver.
+            may_serve = is_answer or not self._is_dense
+            if is_sent and may_serve and version in self._announcements:
                 self._restart_delay(now_us)
         self._queue_passes(sender, lacking, 1, now_us)
 
@@ -360,13 +385,22 @@ class KeyAnnouncer:
         if self._reply is not None or not (self._announcements or self.queries.has_requests):
             return
         contender_count = self._framer.count_senders()
+        if (
+            contender_count > MAX_PEER_COUNT
+            and (responder := self._choose_responder(now_us)) is not None
+        ):
+            halving_count = max(0, int(self._margins_db[responder] // RANK_HALVING_DB))
+            contender_count = max(MAX_PEER_COUNT, contender_count >> halving_count)
         if self._context.is_repeater:
             contender_count = min(contender_count, REPEATER_CONTENDER_COUNT + self.relay_count)
         delay_us = draw_delay_us(self._context, self._grid, contender_count, self._answer_count)
         self._plan_answer(now_us + delay_us)
 
     def _plan_answer(self, earliest_us: int) -> None:
-        available_us = max(x.get_available_us() for x in (self._own_budget, self._answer_budget))
+        available_us = max(
+            self._own_budget.get_available_us(REPLY_RESERVE_TURNS),
+            self._answer_budget.get_available_us(),
+        )
         self._is_budget_awaited = available_us > earliest_us  # A refund may end that wait.
         offsets_us = self._state.clock.offset_us, self._holders.other_offset_us
         earliest_us = max(earliest_us, available_us)

@@ -214,7 +214,8 @@ class Gossip:
             if not state.directory.is_revoked(address):
                 self._discovery.note_sender(address, now_us)
         if (frame := self._framer.open_payload(request_us, payload)) is None:
-            self._announcer.receive_refused_frame(payload, request_us, now_us)
+            margin_db = rssi_dbm - radio.sensitivity_dbm
+            self._announcer.receive_refused_frame(payload, margin_db, request_us, now_us)
             if not self._clock.is_set:  # A mesh is running, and this wall clock may be wrong.
                 max_listen_us = self._listen_us + MAX_LISTEN_LAPS * self.grid.turn_interval_us
                 self._review_us = min(now_us + self._listen_us, max_listen_us)

@@ -16,7 +16,8 @@ MAX_ANSWER_TURNS = 1.5  # The airtime of a long frame, which the least budget ho
 WAIT_ROUNDS = 0.1  # For each contender, since the relays' turns mostly suffice where many hear.
 MAX_WAIT_LAPS = 2
 BACKOFF_STEP = 0.5  # Each own answer lengthens the next delay by this share of the first,
-CONTENDERS_PER_BACKOFF = 4  # up to one such delay for so many contenders.
+CONTENDERS_PER_BACKOFF = 4  # up to one such delay for so many contenders,
+MAX_BACKOFF_FACTOR = 4  # and this many in all.
 MIN_RETRY_LAPS = 0.25  # The receiver mostly shows in that time that it has the revocation.
 OWN_CLOCK_PROBABILITY = 1 / 3  # The frames around the receiver may be those of this clock.
 
@@ -33,7 +34,7 @@ def draw_delay_us(
     wait_us = min(contender_count * WAIT_ROUNDS * grid.round_us, MAX_WAIT_LAPS * grid.lap_us)
     rank = context.rng.random() * max(0, contender_count - 1)  # As for an offer.
     delay_us = wait_us + DOUBLING_ROUNDS * math.log2(1 + rank) * grid.round_us
-    max_factor = max(1, contender_count / CONTENDERS_PER_BACKOFF)
+    max_factor = min(max(1, contender_count / CONTENDERS_PER_BACKOFF), MAX_BACKOFF_FACTOR)
     delay_us *= min(1 + BACKOFF_STEP * answer_count, max_factor)
     min_delay_us = MIN_RETRY_LAPS * grid.turn_interval_us * (answer_count > 0)
     return grid.round_us // 2 + round(max(delay_us, min_delay_us))
@@ -46,7 +47,9 @@ def draw_start_us(
     offset_us = own_offset_us if context.rng.random() < OWN_CLOCK_PROBABILITY else other_offset_us
     mesh_us = earliest_us + offset_us
     slots = range(grid.find_next_slot(mesh_us), grid.find_next_slot(mesh_us + grid.round_us))
-    return grid.get_start_us(context.rng.choice(slots)) - offset_us
+    has_idle_turns = grid.lane_count < 2  # Among many repeaters, a turn drowns any other frame.
+    choices = [each for each in slots if has_idle_turns or grid.get_kind(each) is not SlotKind.TURN]
+    return grid.get_start_us(context.rng.choice(choices)) - offset_us
 
 
 class AnnouncementBudget:
