@@ -153,9 +153,8 @@ def test_one_item_acknowledges_a_window_of_unrelated_records(monkeypatch):
 
 
 @pytest.mark.parametrize("is_answered", [False, True])
-def test_one_radio_answers_a_turn_that_omits_a_radio_in_its_range(is_answered):
+def test_one_radio_answers_a_turn_that_omits_an_owner(is_answered):
     renewals = Renewals(lap_us=2, rng=random.Random(1), address=1)
-    renewals.direct_steps[2] = 5
     steps, known_steps = np.array([5, 5, 5]), np.full(MAX_NODE_COUNT, -1)
     known_steps[:2], now_us = 5, 5 * LIVENESS_STEP_US
     renewals.note_heard_steps(

@@ -8,12 +8,14 @@ from itertools import combinations
 import numpy as np
 import pytest
 
-from cellmesh.node.writes import EmergencyWrite, StatusWrite
+from cellmesh.node.writes import EmergencyWrite, PositionWrite, StatusWrite
 from cellmesh.protocol.context import SECOND_US
 from cellmesh.protocol.core.records import Message
 from cellmesh.protocol.sync.limited.liveness import choose_sets
+from cellmesh.protocol.sync.limited.relay import LimitedRelay
 from cellmesh.protocol.sync.limited.renewals import Renewals, list_steps
 from cellmesh.protocol.sync.limited.sweep import GATHERING_US, SWEEP_PERIOD_US, Stage, Sweep
+from cellmesh.protocol.values import CellKind
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     LIVENESS_STEP_US,
@@ -45,7 +47,7 @@ PARENTS = {4: 0, 2: 4, 6: 2, 1: 6, 5: 2, 3: 5}
 RADIO_REPEATERS = {"ana": 0, "ben": 4, "cho": 1, "dee": 3}
 
 
-def start_tree():
+def start_tree(has_crew=False):
     """Return a mesh without loss whose two branches meet at repeater 2. Its tree has formed."""
     count = len(PARENTS) + 1
     nodes = [
@@ -53,6 +55,8 @@ def start_tree():
         for index in range(count)
     ] + [Node(name, NodeKind.HANDHELD, 45, -120, 1.5, 22, ("#all",)) for name in RADIO_REPEATERS]
     edges = {frozenset(x) for x in (*PARENTS.items(), *enumerate(RADIO_REPEATERS.values(), count))}
+    if has_crew:  # "ana" and "ben" hear each other.
+        edges.add(frozenset((count, count + 1)))
     links = tuple(
         Link(*pair, 120 if frozenset(pair) in edges else math.inf)
         for pair in combinations(range(len(nodes)), 2)
@@ -218,3 +222,23 @@ def test_radio_that_was_off_asks_for_its_old_messages(monkeypatch):
         mesh.write_cell(index % len(PARENTS), StatusWrite(str(index)))
     mesh.apply_action("start", ["ben"])
     mesh.wait_until(lambda: read_texts(mesh, "ben") == ["while off"], 4 * PERIOD_S)
+
+
+def test_last_position_of_a_dead_radio_follows_its_carrier_within_three_sweeps(monkeypatch):
+    """A relay without spare airtime sends few rows and summaries, and here none."""
+    for name in ("add_due_rows", "add_repair"):
+        monkeypatch.setattr(LimitedRelay, name, lambda *_: None)
+    mesh = start_tree(has_crew=True)
+    mesh.apply_action("partition", ["ana", "ben"])
+    mesh.write_cell("ana", PositionWrite(45.001, -120.002))
+    mesh.advance(600)
+    mesh.apply_action("crash", ["ana"])
+    mesh.advance(1000)
+
+    def get_position(reader):
+        view = mesh.get_owner(reader, "ana").last_known.get(CellKind.POSITION)
+        return view and view.copy
+
+    assert get_position("ben") not in (None, get_position("dee"))
+    mesh.apply_action("heal", [])
+    mesh.wait_until(lambda: get_position("dee") == get_position("ben"), 3 * PERIOD_S, 10)

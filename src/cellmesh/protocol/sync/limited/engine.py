@@ -11,6 +11,7 @@ from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.recipients import map_recipient_names
 from cellmesh.protocol.core.records import Key, Message, Receipt, Record
+from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.announcements import MAX_ANSWER_TURNS
 from cellmesh.protocol.sync.engine import Activity, Gossip
 from cellmesh.protocol.sync.framing import Frame, OutgoingFrame
@@ -20,6 +21,7 @@ from cellmesh.protocol.sync.limited.awaited import AwaitedRecords
 from cellmesh.protocol.sync.limited.directions import UNKNOWN_HOP, Directions
 from cellmesh.protocol.sync.limited.filters import add_own_filters
 from cellmesh.protocol.sync.limited.frame_acknowledgements import FrameAcknowledgements, FrameLog
+from cellmesh.protocol.sync.limited.last_positions import list_last_positions
 from cellmesh.protocol.sync.limited.liveness import LimitedLiveness
 from cellmesh.protocol.sync.limited.relay import LimitedRelay
 from cellmesh.protocol.sync.limited.sweep import GATHERING_US, SWEEP_PERIOD_US, Stage, Sweep
@@ -66,6 +68,7 @@ class LimitedGossip(Gossip):
     liveness_type, offers_type = LimitedLiveness, LimitedOffers
     relay_type, window_type = LimitedRelay, LimitedWindow
     _liveness: LimitedLiveness
+    _offers: LimitedOffers
     _window: LimitedWindow
 
     def __init__(self, context: NodeContext, state: NodeState) -> None:
@@ -107,7 +110,7 @@ class LimitedGossip(Gossip):
         super()._receive_items(
             frame._replace(items=self._frame_log.expand_items(items)), margin_db, now_us
         )
-        self._note_records(frame, pending)
+        self._note_records(frame, pending, now_us)
         if not (self._repair.is_relay or origin.sender in self.grid.initial_colours):
             self._answer_neighbour(frame, now_us)
         report = next((each for each in items if isinstance(each, TurnReport)), None)
@@ -139,9 +142,11 @@ class LimitedGossip(Gossip):
             builder.filters.note_missed_turn(is_absence, now_us)
         self._note_stage(origin, report, now_us)
         if isinstance(self.relay, LimitedRelay):
+            if is_absence:
+                self.relay.last_positions = frozenset()
             builder.log.apply_report(self.relay.queue, origin.sender, turn, report)
 
-    def _note_records(self, frame: Frame, pending: set[Record]) -> None:
+    def _note_records(self, frame: Frame, pending: set[Record], now_us: int) -> None:
         """`pending` has the acknowledgements that were due before `frame`."""
         contents = (each.content for each in frame.items if isinstance(each, Update))
         records = [each for each in contents if isinstance(each, Record)]
@@ -149,6 +154,11 @@ class LimitedGossip(Gossip):
         if own_records:
             self._frame_log.note_frame(frame.items)
         if not isinstance(self.relay, LimitedRelay):
+            store, is_repeater = self._state.store, frame.origin.sender in self.grid.initial_colours
+            for record in filter(is_pressing, records):
+                is_held = store.get_record(record.key) == record
+                if is_held and store.get_created_us(record) > now_us - SWEEP_PERIOD_US:
+                    self._offers.note_call(record, record in own_records, is_repeater, now_us)
             return
         for record in records:
             if record not in own_records and record not in pending:  # Only its author repeats it.
@@ -233,7 +243,9 @@ class LimitedGossip(Gossip):
             self.relay.acknowledgements = FrameAcknowledgements(self._state.store, self._frame_log)
         if not self._context.is_repeater and self._budget.can_afford(0, Priority.MAIL, now_us):
             interval_us = FILTER_ROUNDS * self._framer.count_senders() * self.grid.round_us
-            self._builder.filters.note_spare_airtime(interval_us, now_us)
+            parent = self._backbone.get_parent()
+            is_weak = parent is not None and parent.margin_db < RENEWAL_MARGIN_DB
+            self._builder.filters.note_spare_airtime(interval_us, is_weak, now_us)
         self._peers.is_enabled = False  # A peer frame takes half of the bucket.
 
     def _is_leaf(self, now_us: int) -> bool:
@@ -316,11 +328,12 @@ class LimitedGossip(Gossip):
         )
 
     def _needs_requests(self, now_us: int) -> bool:
-        return (
-            not self._repair.is_relay
-            and now_us >= self._request_us + self.grid.turn_interval_us
-            and now_us >= min(self._builder.filters.due_us, self._repair.get_due_us(True))
-        )
+        """A relay's requests go in its turns."""
+        due_us = self._builder.filters.due_us
+        if not self._repair.is_relay:
+            due_us = min(due_us, self._repair.get_due_us(True))
+        is_due = now_us >= max(due_us, self._request_us + self.grid.turn_interval_us)
+        return is_due and not self._context.is_repeater
 
     def _build_window(self, slot: int, now_us: int) -> OutgoingFrame | None:
         context, backbone = self._context, self._backbone
@@ -399,6 +412,9 @@ class LimitedGossip(Gossip):
         item_count = len(body.items)
         self._repair.add_requests(body, 0, now_us)
         if now_us >= self._builder.filters.due_us:
+            if self._builder.filters.is_after_absence:
+                for cell in list_last_positions(self._state, self._context.address, now_us):
+                    body.add_item(create_update(self._state, cell), Purpose.REPAIR, FILTER_BITS)
             self._builder.filters.note_send(now_us)
             add_own_filters(self._repair, self._state, body, self._context.rng)
         if len(body.items) > item_count or not item_count:
@@ -412,6 +428,9 @@ class LimitedGossip(Gossip):
         relay.set_peers(self._turns.peers, len(relays), len(relays.keys() - self.grid.repeaters))
         if relays:  # Only a relay can echo.
             relay.repeat_own_records(now_us)
+        if not self._is_leaf(now_us):
+            positions = list_last_positions(self._state, self._context.address, now_us)
+            relay.push_last_positions(positions, now_us)
         self._directions.update_readers()
         queue.directions, queue.awaited = self._directions, self._awaited
         queue.is_forwarding = not self._is_leaf(now_us)

@@ -12,6 +12,7 @@ from cellmesh.protocol.wire.frames import CELLS_TOPIC
 DELAY_US = SWEEP_PERIOD_US // 9  # Other relays' turns of the same sweep bring most records by then.
 ABSENCE_COUNT = 3  # After an absence. A filter or its answers may be lost, or a record hidden.
 MIN_INTERVAL_US = 3 * SWEEP_PERIOD_US // 2
+WEAK_RATE_FACTOR = 4  # A radio that misses most turns of its parent also misses the signs of that.
 HEADER_BITS = 60  # Of a filter: its topic, bounds and size.
 RECORD_BITS = 5  # A filter then hides a tenth of the missing records.
 MIN_RECORD_COUNT = 8
@@ -35,13 +36,19 @@ class FilterTimer:
         self._remaining_count = self._sent_us = 0
         self.due_us = NEVER_US
 
+    @property
+    def is_after_absence(self) -> bool:
+        """The last filter after one, and that after a missed turn, do not count."""
+        return self._remaining_count > 1
+
     def note_missed_turn(self, is_absence: bool, now_us: int) -> None:
         self._remaining_count = max(self._remaining_count, ABSENCE_COUNT if is_absence else 1)
         self.due_us = min(self.due_us, now_us + DELAY_US * (not is_absence))
 
-    def note_spare_airtime(self, interval_us: int, now_us: int) -> None:
+    def note_spare_airtime(self, interval_us: int, is_weak: bool, now_us: int) -> None:
         """No node can tell that it lacks a sender's last messages, so filters also recur."""
-        if interval_us and now_us >= self._sent_us + max(interval_us, MIN_INTERVAL_US):
+        delay_us = max(interval_us, MIN_INTERVAL_US) // (WEAK_RATE_FACTOR if is_weak else 1)
+        if interval_us and now_us >= self._sent_us + delay_us:
             self.due_us = min(self.due_us, now_us)
 
     def note_send(self, now_us: int) -> None:

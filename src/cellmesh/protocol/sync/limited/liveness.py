@@ -77,7 +77,7 @@ class LimitedLiveness(Liveness):
 
     def note_sets(self, origin: FrameOrigin, sets: list[LivenessSet], now_us: int) -> None:
         """Take the merged sets of a frame. A radio vouches with those of one other owner."""
-        self.renewals.direct_steps[origin.sender] = origin.time_us // LIVENESS_STEP_US
+        self.renewals.senders.add(origin.sender)
         if any(not each.span.start and origin.sender in each.span for each in sets):
             known_steps = list_steps(sets)
             if origin.is_turn:

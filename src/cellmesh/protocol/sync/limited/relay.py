@@ -4,11 +4,11 @@ from functools import cached_property
 from itertools import takewhile
 
 from cellmesh.protocol.core.recipients import is_direct
-from cellmesh.protocol.core.records import Key, Message, Record
+from cellmesh.protocol.core.records import Cell, Key, Message, Record
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.limited.queue import LimitedQueue
 from cellmesh.protocol.sync.queue import QueuedItem
-from cellmesh.protocol.sync.relay import Relay, create_update, list_linked_headers
+from cellmesh.protocol.sync.relay import CELL_EXPOSURE, Relay, create_update, list_linked_headers
 from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import ROW_TOPICS, Update
@@ -22,11 +22,18 @@ class LimitedRelay(Relay):
     queue_type = LimitedQueue
     queue: LimitedQueue
     own_retry_laps = 3
+    last_positions = frozenset[Cell]()  # Those that it has queued since a neighbour last returned.
 
     @cached_property
     def _sent_keys(self) -> dict[int, set[Key]]:
         """By sender: the messages of its ring whose body this relay has sent."""
         return {}
+
+    def push_last_positions(self, cells: list[Cell], now_us: int) -> None:
+        for cell in cells:
+            if cell not in self.last_positions:
+                self.queue.push_record(cell, CELL_EXPOSURE, now_us, now_us)
+        self.last_positions = frozenset(cells)
 
     def count_item_bits(self, body: FrameBody, item: QueuedItem) -> int:
         return body.count_bits(self._create_update(body, item.record))

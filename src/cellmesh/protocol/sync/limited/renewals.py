@@ -17,7 +17,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from cellmesh.protocol.context import NEVER_US
+from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, FrameOrigin, LivenessSet
@@ -31,10 +31,11 @@ RENEWAL_GAIN_STEPS = 4
 SWEEP_GAIN_STEPS = 3  # Less than a period.
 SWEEP_RETRY_AGE_STEPS = 6  # Such evidence would call for a renewal before the next sweep.
 MAX_RETRY_COUNT = 2  # Then about one in a step, until the peer's evidence has timed out.
-DIRECT_AGE_STEPS = 8  # Of a radio in range, in the sets of a relay.
+EARLY_ANSWER_AGE_STEPS = 8
 ANSWER_NODE_COUNT = 12  # With more nodes in range, the delay of an answer grows with their number.
-ANY_RELAY = -1  # In place of the address of a sender of stale sets.
-REQUEST_DELAY_US = 2 * LIVENESS_STEP_US  # After sets in a turn, which had all that its relay holds.
+ANY_SENDER = -1  # In place of the address of a sender of stale sets.
+REQUEST_DELAY_US = 100 * SECOND_US  # After a repeater's sets, which had all that it holds.
+MIN_REQUEST_DELAY_US = 20 * SECOND_US  # After any others. Both have a random delay too.
 MAX_DELAY_LAPS = 2  # Of an answer, or of a retry after the lap in which a peer sends its sets.
 
 Steps = NDArray[np.int64]  # By owner: the step of its evidence, or -1.
@@ -89,8 +90,9 @@ class Renewals:
         self._answers_us: dict[int, int] = {}  # By sender of stale sets: when to answer it.
         self._request_us = self._age_steps * LIVENESS_STEP_US  # None is sent before this.
         self._is_repeater = is_repeater
-        self._turn_steps: Steps = np.full(MAX_NODE_COUNT, -1)  # Of the last, and answers to it.
-        self.direct_steps = np.full(MAX_NODE_COUNT, -1)  # By sender: of its last frame.
+        self._repeaters = repeaters
+        self._lacked_steps: Steps = np.full(MAX_NODE_COUNT, -1)  # For the early answer.
+        self.senders: set[int] = set()  # Those that this node has heard.
         self.is_forwarding = True  # Otherwise other relays bring its readers their evidence.
         self.peers: set[int] = set()  # Repeaters. A radio seldom has the airtime to acknowledge.
 
@@ -138,13 +140,13 @@ class Renewals:
         else:
             self._answers_us.pop(origin.sender, None)
         if not self._is_repeater:
-            self._plan_direct_answer(origin, known_steps, now_us)
-        delay_us = REQUEST_DELAY_US if origin.is_turn else LIVENESS_STEP_US
-        self._request_us = max(self._request_us, now_us + delay_us)
+            self._plan_early_answer(known_steps, steps, frame_step, now_us)
+        is_complete = origin.is_turn and origin.sender in self._repeaters
+        self._delay_request(REQUEST_DELAY_US if is_complete else MIN_REQUEST_DELAY_US, now_us)
 
     def note_sent_steps(self, steps: Steps, frame_step: int, now_us: int) -> None:
         self._answers_us.clear()
-        self._request_us = max(self._request_us, now_us + LIVENESS_STEP_US)
+        self._delay_request(MIN_REQUEST_DELAY_US, now_us)
         if self._sent_steps is None:  # Readers count from their boot if they have no evidence.
             self._sent_steps = np.full(MAX_NODE_COUNT, frame_step - self._first_age_steps)
         is_first = self._needs_renewal(steps, self._sent_steps, frame_step)
@@ -165,17 +167,17 @@ class Renewals:
         old_steps = self._heard_steps.get(origin.sender, first_step)
         self._heard_steps[origin.sender] = np.where(steps < 0, old_steps, steps)
 
-    def _plan_direct_answer(self, origin: FrameOrigin, known_steps: Steps, now_us: int) -> None:
-        """A relay may not hear a radio that this one hears, so this answer comes earlier."""
-        if not origin.is_turn:  # Another radio may have answered.
-            known_steps = np.maximum(self._turn_steps, known_steps)
-        self._turn_steps, frame_step = known_steps, origin.time_us // LIVENESS_STEP_US
-        is_recent = self.direct_steps > frame_step - RENEWAL_GAIN_STEPS
-        steps = np.where(is_recent, self.direct_steps, -1)
-        if not _has_gain(steps, known_steps, frame_step, DIRECT_AGE_STEPS):
-            self._answers_us.pop(ANY_RELAY, None)
-        elif origin.is_turn:
-            self._answers_us.setdefault(ANY_RELAY, now_us + self._draw_answer_delay_us())
+    def _plan_early_answer(
+        self, known_steps: Steps, steps: Steps, frame_step: int, now_us: int
+    ) -> None:
+        """One radio answers earlier than all do, because a weak link needs several attempts."""
+        if _has_gain(steps, known_steps, frame_step, EARLY_ANSWER_AGE_STEPS):
+            self._lacked_steps = known_steps
+            self._answers_us.setdefault(ANY_SENDER, now_us + self._draw_answer_delay_us())
+        elif ANY_SENDER in self._answers_us:  # These sets may be the answer.
+            known_steps = np.maximum(self._lacked_steps, known_steps)
+            if not _has_gain(steps, known_steps, frame_step, EARLY_ANSWER_AGE_STEPS):
+                del self._answers_us[ANY_SENDER]
 
     def _needs_renewal(self, steps: Steps, known_steps: Steps, frame_step: int) -> bool:
         repeater_steps = np.where(self._is_tracked[: len(steps)], steps, -1)
@@ -192,12 +194,15 @@ class Renewals:
         is_live = known_steps[: len(steps)] > frame_step - TIMEOUT_STEPS
         return _has_gain(np.where(is_live, steps, -1), known_steps, frame_step, self._age_steps)
 
+    def _delay_request(self, delay_us: int, now_us: int) -> None:
+        self._request_us = max(self._request_us, now_us + delay_us + self._draw_delay_us())
+
     def _is_answer_due(self, now_us: int) -> bool:
         return any(each <= now_us for each in self._answers_us.values())
 
     def _draw_answer_delay_us(self) -> int:
         """The more nodes are in range, the more of them answer."""
-        node_count = int((self.direct_steps >= 0).sum())
+        node_count = len(self.senders)
         return self._draw_delay_us() * max(ANSWER_NODE_COUNT, node_count) // ANSWER_NODE_COUNT
 
     def _draw_delay_us(self) -> int:

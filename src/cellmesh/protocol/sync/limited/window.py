@@ -23,6 +23,9 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 MAX_RETRY_LAPS = 2  # Of the interval between turns.
 MAX_ATTEMPT_COUNT = 8  # The interval grows no further.
 MAX_JITTER = 1.5
+CALL_COPY_COUNT = 3  # So many overheard sends of a call replace a radio's own.
+CALL_DELAY_ROUNDS = 2  # A repeater with airtime has echoed it by then.
+MAX_CALL_COUNT = 64
 
 
 def is_pressing(record: Record) -> bool:
@@ -39,15 +42,38 @@ class _Attempt(NamedTuple):
 class LimitedOffers(Offers):
     """An offer is sent once. The next filter that lacks its record renews it."""
 
+    @cached_property
+    def _copy_counts(self) -> dict[Record, int]:
+        """Of the last calls: their sends by nodes other than the author."""
+        return {}
+
+    def note_call(self, record: Record, is_author: bool, is_repeater: bool, now_us: int) -> None:
+        """Take a new call. Unless a repeater echoes it, no tree may reach all radios."""
+        counts = self._copy_counts
+        if record not in counts:
+            self._add_record(record, CALL_DELAY_ROUNDS * self._grid.round_us, now_us)
+        counts[record] = counts.get(record, 0) + (CALL_COPY_COUNT if is_repeater else not is_author)
+        if counts[record] >= CALL_COPY_COUNT:
+            self.remove_record(record.key)
+        if len(counts) > MAX_CALL_COUNT:
+            del counts[next(iter(counts))]
+
     def note_overheard_record(self, record: Record, is_relay: bool, now_us: int) -> None:
         """Any other record is repeated by its author, or offered to the filter that lacks it."""
-        if not is_relay and (is_end(record) or is_pressing(record)):
-            self._add_record(record, self._grid.spread_us, now_us)
+        if not is_relay and is_end(record):
+            self._add_record(record, 0, now_us)
+
+    def note_echo(self, record: Record, now_us: int) -> bool:
+        return not self._is_carried(record) and super().note_echo(record, now_us)
 
     def note_repeated_record(self, record: Record, now_us: int) -> None:
         """Take another radio's send. Where echoes take minutes, all holders would join in."""
-        if (offer := self._records.get(record.key)) and record.order >= offer[0].order:
+        offer = self._records.get(record.key)
+        if offer and record.order >= offer[0].order and not self._is_carried(record):
             self.remove_record(record.key)
+
+    def _is_carried(self, record: Record) -> bool:
+        return self._copy_counts.get(record, CALL_COPY_COUNT) < CALL_COPY_COUNT
 
     def expire_records(self, now_us: int) -> None:
         """An offer may wait for airtime for longer than the usual timeout."""
