@@ -15,6 +15,7 @@ from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.engine import Activity, Gossip
 from cellmesh.protocol.sync.framing import Frame, OutgoingFrame
 from cellmesh.protocol.sync.index import list_topics
+from cellmesh.protocol.sync.key_answers import MAX_ANSWER_TURNS
 from cellmesh.protocol.sync.limited.airtime import FrameAllowance
 from cellmesh.protocol.sync.limited.awaited import AwaitedRecords
 from cellmesh.protocol.sync.limited.directions import UNKNOWN_HOP, Directions
