@@ -329,11 +329,22 @@ class LimitedGossip(Gossip):
 
     def _needs_requests(self, now_us: int) -> bool:
         """A relay's requests go in its turns."""
-        due_us = self._builder.filters.due_us
-        if not self._repair.is_relay:
-            due_us = min(due_us, self._repair.get_due_us(True))
-        is_due = now_us >= max(due_us, self._request_us + self.grid.turn_interval_us)
-        return is_due and not self._context.is_repeater
+        if self._context.is_repeater or now_us < self._request_us + self.grid.turn_interval_us:
+            return False
+        is_due = not self._repair.is_relay and now_us >= self._repair.get_due_us(True)
+        return is_due or self._needs_filters(now_us)
+
+    def _needs_filters(self, now_us: int) -> bool:
+        filters = self._builder.filters
+        return now_us >= filters.due_us and (
+            not self._has_backlog(now_us) or (not self._repair.is_relay and filters.is_overdue(now_us))
+        )
+
+    def _has_backlog(self, now_us: int) -> bool:
+        """Filters would take the airtime of the records for which other nodes wait."""
+        if self.relay is not None:
+            return self._builder.has_backlog
+        return self._window.has_due_records(False, now_us)
 
     def _build_window(self, slot: int, now_us: int) -> OutgoingFrame | None:
         context, backbone = self._context, self._backbone
@@ -352,7 +363,7 @@ class LimitedGossip(Gossip):
                 self._liveness.add_sets(body, sets, now_us)
         if self._needs_route(now_us) and allowance.can_afford(0, Priority.EVIDENCE):
             self._add_route(body, now_us)
-        request_bits = FILTER_BITS * (1 + 2 * (now_us >= self._builder.filters.due_us))
+        request_bits = FILTER_BITS * (1 + self._needs_filters(now_us))
         if self._needs_requests(now_us) and allowance.can_afford(request_bits, Priority.LOCAL):
             self._add_window_requests(allowance)
         if body.items:
@@ -410,8 +421,13 @@ class LimitedGossip(Gossip):
         body, now_us = allowance.frame.body, allowance.now_us
         allowance.limit_size(Priority.LOCAL)
         item_count = len(body.items)
-        self._repair.add_requests(body, 0, now_us)
-        if now_us >= self._builder.filters.due_us:
+        self._repair.add_message_requests(body, 0, now_us)
+        free_bits, has_backlog = body.free_bits, self._has_backlog(now_us)
+        allowance.limit_size(Priority.MAIL)
+        body.free_bits = max(body.free_bits * (not has_backlog), min(free_bits, 2 * FILTER_BITS))
+        if not has_backlog:
+            self._repair.add_requests(body, 0, now_us)
+        if self._needs_filters(now_us):
             if self._builder.filters.is_after_absence:
                 for cell in list_last_positions(self._state, self._context.address, now_us):
                     body.add_item(create_update(self._state, cell), Purpose.REPAIR, FILTER_BITS)

@@ -15,18 +15,21 @@ MIN_INTERVAL_US = 3 * SWEEP_PERIOD_US // 2
 WEAK_RATE_FACTOR = 4  # A radio that misses most turns of its parent also misses the signs of that.
 HEADER_BITS = 60  # Of a filter: its topic, bounds and size.
 RECORD_BITS = 5  # A filter then hides a tenth of the missing records.
-MIN_RECORD_COUNT = 8
+MIN_SIZE_BITS = 100
+CELLS_FIRST_SHARE = 0.25
 
 
 def add_own_filters(repair: Repair, state: NodeState, body: FrameBody, rng: random.Random) -> None:
     """Add a filter of each own topic: of all its records, or else of the newest or of any range."""
     count_records = repair.index.count_records
-    topics = sorted((*state.directory.own_recipients, CELLS_TOPIC), key=count_records)
+    topics = list(state.directory.own_recipients)
+    rng.shuffle(topics)  # A short frame has no room for all.
+    topics.insert(0 if rng.random() < CELLS_FIRST_SHARE else len(topics), CELLS_TOPIC)
     for index, topic in enumerate(topics):
-        size_bits = body.free_bits // (len(topics) - index)
-        count = (size_bits - HEADER_BITS) // RECORD_BITS
-        reserved_bits = body.free_bits - size_bits if count >= MIN_RECORD_COUNT else 0
-        count = max(count, MIN_RECORD_COUNT)
+        needed_bits = sum(HEADER_BITS + RECORD_BITS * count_records(x) for x in topics[index:])
+        share = (HEADER_BITS + RECORD_BITS * count_records(topic)) / needed_bits
+        size_bits = min(max(round(share * body.free_bits), MIN_SIZE_BITS), body.free_bits)
+        count, reserved_bits = max(1, (size_bits - HEADER_BITS) // RECORD_BITS), body.free_bits - size_bits
         is_random = count < count_records(topic) and rng.random() < 0.5
         repair.add_sweep(body, reserved_bits, 0 if is_random else count, topic)
 
@@ -40,6 +43,9 @@ class FilterTimer:
     def is_after_absence(self) -> bool:
         """The last filter after one, and that after a missed turn, do not count."""
         return self._remaining_count > 1
+
+    def is_overdue(self, now_us: int) -> bool:
+        return now_us > self._sent_us + 2 * SWEEP_PERIOD_US
 
     def note_missed_turn(self, is_absence: bool, now_us: int) -> None:
         self._remaining_count = max(self._remaining_count, ABSENCE_COUNT if is_absence else 1)

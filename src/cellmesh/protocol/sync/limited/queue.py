@@ -107,7 +107,8 @@ class LimitedQueue(GossipQueue):
             is_first = item.is_urgent or is_end(item.record)
             served_us = self._served_us.get(stream, DISTANT_PAST_US)
             rank = (Rank.MESSAGE, -1) if self.is_awaited(item) else (stream[0], index)
-            return not is_first, not item.offset, *rank, served_us
+            is_started = item.offset and stream[1] != OVERDUE_OWNER
+            return not is_first, not is_started, *rank, served_us
 
         return sort_messages(sorted(items, key=compute_order))
 

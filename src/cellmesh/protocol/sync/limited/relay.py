@@ -46,7 +46,7 @@ class LimitedRelay(Relay):
         blocked_owners = set()  # A later message would only make its readers request.
         for item in items:
             is_message = isinstance(item.record, Message)
-            if is_message and item.record.owner in blocked_owners:
+            if item.record.key in keys or (is_message and item.record.owner in blocked_owners):
                 continue
             if self._add_record(body, item):
                 self.queue.note_sent_item(item, now_us)
@@ -80,7 +80,7 @@ class LimitedRelay(Relay):
         purpose = None if item.is_pushed else Purpose.REPAIR
         if any(body.add_item(x, purpose) for x in (*self._attach_identity(body, update), update)):
             item.offset, share = 0, 1.0
-        elif self._is_long(body, update) and (
+        elif self._is_long(body, update) and body.free_bits > HEADROOM_BITS and (
             fragment := self._fragmenter.add_fragment(body, update, item.offset, purpose)
         ):
             item.offset = (fragment.offset + len(fragment.data)) % fragment.size_bytes

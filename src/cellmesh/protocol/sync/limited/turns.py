@@ -42,6 +42,10 @@ MIN_MAIL_BITS = 256  # After the next time without mail, so much needs only the 
 MAX_MAIL_WAIT_US = SWEEP_PERIOD_US // 2
 
 
+def _is_new_end(item: QueuedItem) -> bool:
+    return is_end(item.record) and item.is_pushed and not item.is_sent
+
+
 @dataclass
 class TurnBuilder:
     _context: NodeContext
@@ -57,6 +61,7 @@ class TurnBuilder:
     sweep: Sweep
     log: TurnLog = field(default_factory=TurnLog)
     filters: FilterTimer = field(default_factory=FilterTimer)
+    has_backlog: bool = False  # Records waited at the last chance of a turn.
     _turn_us: int = DISTANT_PAST_US
     _clock_us: int = DISTANT_PAST_US
     _rows_us: int = DISTANT_PAST_US
@@ -75,6 +80,7 @@ class TurnBuilder:
         header = self._list_header_items(body, slot, stage, is_routine, now_us)
         header_bits = sum(map(body.count_bits, header))
         items = queue.list_waiting_items(now_us)
+        self.has_backlog = bool(items)
         # A second send that no loss calls for takes no airtime from waiting records.
         calls = list(filter(is_new_call, items or self._list_call_retries(relay, now_us)))
         sets = self._liveness.build_sets(
@@ -137,7 +143,8 @@ class TurnBuilder:
         for item in () if is_starved else self._list_call_retries(relay, now_us):
             is_first = item.send_count == 1 and queue.peers - item.holders
             mail.insert(0 if is_first else len(mail), item)
-        keys = relay.add_records(body, list(filter(queue.is_awaited, mail)), now_us, is_starved)
+        first = [*filter(_is_new_end, mail), *filter(queue.is_awaited, mail)]
+        keys = relay.add_records(body, first, now_us, is_starved)
         mail = [each for each in mail if each.record.key not in keys]
         self._repair.add_message_requests(body, max(0, body.free_bits - 2 * REQUEST_BITS), now_us)
         is_filter_due = queue.is_forwarding and now_us >= self.filters.due_us
@@ -145,7 +152,9 @@ class TurnBuilder:
             self._repair.add_sweep(body, body.free_bits - FILTER_BITS, FILTER_RECORD_COUNT)
             self.filters.note_send(now_us)
         if is_repair_first := not is_starved and self._context.rng.random() < REPAIR_FIRST_SHARE:
+            body.free_bits -= (withheld_bits := max(0, body.free_bits - FILTER_BITS) * bool(mail))
             relay.add_repair(body, False, now_us)
+            body.free_bits += withheld_bits
         reserved_bits = relay.acknowledgements.count_bits(body)
         reserved_bits = min(reserved_bits, body.free_bits // 2)
         body.free_bits -= reserved_bits
@@ -156,7 +165,9 @@ class TurnBuilder:
             self._mail_us = now_us
         if mail and not keys:
             return keys
-        self._repair.add_requests(body, 0, now_us, is_mail_only=True)
+        self._repair.add_message_requests(body, 0, now_us)
+        if all(each.record.key in keys for each in mail):
+            self._repair.add_requests(body, 0, now_us, is_mail_only=True)
         allowance.limit_size(Priority.CELL if priority is Priority.TRANSIT else priority)
         keys += relay.add_records(body, cells, now_us)
         if not queue.list_waiting_items(now_us):
@@ -201,7 +212,7 @@ class TurnBuilder:
             size_bits += REQUEST_BITS
         retries = self._list_call_retries(relay, now_us)
         pressing = [x for x in retries if relay.queue.peers - x.holders and x.send_count == 1]
-        pressing += [x for x in items if is_end(x.record) and not x.is_sent and x.is_pushed]
+        pressing += filter(_is_new_end, items)
         for item in pressing or (*retries, *items):
             size_bits += relay.count_item_bits(body, item) if size_bits < body.free_bits else 0
         is_early = not (pressing or idle_laps >= OVERDUE_LAPS)
