@@ -83,7 +83,9 @@ class AirtimeBudget:
         self._max_jitter_us = max_jitter_us if grid.are_turns_limited else 0
         self._range_us = min(spare_us, MAX_RANGE_TURNS * grid.airtimes_us[SlotKind.TURN])
         self.saved_us = 0  # For a long frame, from all but calls and evidence,
-        self.is_saving_first = False  # and with this from those too.
+        self.is_saving_before_evidence = False  # with this from evidence too,
+        self.is_saving_first = False  # and with this from calls.
+        self.min_reserve_us = 0  # Of the notice's reserve, the part that calls leave too.
         self.is_ending = False  # Then no reserve is kept.
         self.turn_jitter_us = 0  # The airtime that a relay saves in addition before its next turn.
         # Then the record has no margin for unsynced frames, so the next frame needs a sync.
@@ -107,11 +109,14 @@ class AirtimeBudget:
         return self._accrue_balance_us(now_us)
 
     def get_available_us(self, priority: Priority, now_us: int) -> int:
-        reserve_us = self.saved_us * (self.is_saving_first or bool(priority.value))
+        is_saving = self.is_saving_before_evidence and priority is Priority.EVIDENCE
+        reserve_us = self.saved_us * (self.is_saving_first or is_saving or bool(priority.value))
         if priority.value is not None:
             reserve_us = max(reserve_us, round(priority.value * self._range_us))
         if reserve_us or priority is not Priority.CALL:
             reserve_us += self.notice_reserve_us
+        else:
+            reserve_us = self.min_reserve_us
         return int(self.get_balance_us(now_us) - reserve_us * (not self.is_ending))
 
     def can_afford(self, airtime_us: int, priority: Priority, now_us: int) -> bool:

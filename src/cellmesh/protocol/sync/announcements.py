@@ -124,6 +124,17 @@ class KeyAnnouncer:
         turn_us = self._own_budget.get_available_us(ANSWER_RESERVE_TURNS)
         return self.answer_us < end_us or (is_turn_due and turn_us < end_us)
 
+    def compute_airtime_us(self) -> int:
+        """Return that of the longest announcement which is due."""
+        sizes_bytes = map(self._count_size_bytes, self._announcements)
+        return self._context.radio.airtime_us[max(sizes_bytes, default=QUERY_FRAME_SIZE_BYTES)]
+
+    def has_refused_member(self, since_us: int, until_us: int) -> bool:
+        """Return whether one that still lacks a revocation was first refused in that time."""
+        senders = {x for each in self._announcements.values() for x in each.refused_us}
+        members = self._refused_members
+        return any(since_us < members[each][1] < until_us for each in senders & members.keys())
+
     def claim_turn(self, now_us: int) -> bool:
         """Return whether this relay's turn is an announcement."""
         is_due, self._is_turn_due = self._is_turn_due, False
@@ -154,6 +165,8 @@ class KeyAnnouncer:
             return None
         size_bytes = get_long_size_bytes(self._context, grid)
         size_bytes = size_bytes if isinstance(content, Cell) else QUERY_FRAME_SIZE_BYTES
+        if isinstance(content, Cell) and self._grid.are_turns_limited:
+            size_bytes = self._count_size_bytes(content)
         airtime_us = self._context.radio.airtime_us[size_bytes]
         is_reserved = reply is None and self.queries.is_reserved(now_us, now_us + airtime_us)
         if is_late or is_reserved or balance_us < airtime_us:
@@ -197,6 +210,15 @@ class KeyAnnouncer:
             and any(holders.is_awaited(*each, now_us) for each in announcement.refused_us.items())
         }
         return bool(self._announcements)
+
+    def _count_size_bytes(self, version: Cell) -> int:
+        """Return an upper bound for an announcement of `version`."""
+        body = self._create_body(0, max_bytes := get_long_size_bytes(self._context, self._grid))
+        size_bits = body.count_bits(Update(version, DISTANT_PAST_US)) + body.count_bits(
+            CallMarker()
+        )
+        size_bits += MAX_INVENTORY_COUNT * body.count_bits(Acknowledgement(0, 0))
+        return min(size_bits // 8 + 2 + count_overhead_bytes(True), max_bytes)
 
     def _create_body(self, slot: int, size_bytes: int) -> FrameBody:
         context = self._context

@@ -9,13 +9,13 @@ from cellmesh.protocol.access.slots import LIMITED_TURN_COUNT, SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
 from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
+from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.recipients import map_recipient_names
-from cellmesh.protocol.core.records import Key, Message, Receipt, Record
+from cellmesh.protocol.core.records import Key, Message, Receipt, Record, is_end
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.engine import Activity, Gossip
 from cellmesh.protocol.sync.framing import Frame, OutgoingFrame
 from cellmesh.protocol.sync.index import list_topics
-from cellmesh.protocol.sync.key_answers import MAX_ANSWER_TURNS
 from cellmesh.protocol.sync.limited.airtime import FrameAllowance
 from cellmesh.protocol.sync.limited.awaited import AwaitedRecords
 from cellmesh.protocol.sync.limited.directions import UNKNOWN_HOP, Directions
@@ -52,6 +52,7 @@ ACCESS_PROBABILITY = 0.4  # Of a frame that one event may give many radios.
 FILTER_ROUNDS = 6  # For each node in range, between the routine filters of a radio.
 ANSWER_BITS = 500  # An awaited record waits for no more airtime. The preamble takes half as much.
 NAMING_PERIODS = 4  # A parent forgets its child after ten.
+MIN_NOTICE_SHARE = 2 / 3
 CHAIN_NEIGHBOUR_COUNT = 2
 RADIO_TURN_INDEX = LIMITED_TURN_COUNT - 1  # The turns before it in a round are the repeaters'.
 
@@ -158,7 +159,9 @@ class LimitedGossip(Gossip):
             for record in filter(is_pressing, records):
                 is_held = store.get_record(record.key) == record
                 if is_held and store.get_created_us(record) > now_us - SWEEP_PERIOD_US:
-                    self._offers.note_call(record, record in own_records, is_repeater, now_us)
+                    is_author = record in own_records
+                    is_echo = is_repeater and not (is_author and is_end(record))
+                    self._offers.note_call(record, is_author, is_echo, now_us)
             return
         for record in records:
             if record not in own_records and record not in pending:  # Only its author repeats it.
@@ -280,12 +283,19 @@ class LimitedGossip(Gossip):
     def _can_afford_slot(self, activity: Activity, slot: int, now_us: int) -> bool:
         budget, grid, kind = self._budget, self.grid, self.grid.get_kind(slot)
         budget.is_ending, airtime_us = self._state.is_ended, grid.airtimes_us[SlotKind.REPORT]
+        # The rest of one notice accrues during the shutdown. An own call does not wait for that.
+        keeps_notice = now_us > SWEEP_PERIOD_US and not self._state.has_pending_call
+        budget.min_reserve_us = keeps_notice * round(MIN_NOTICE_SHARE * airtime_us)
         # Shorter frames would take the airtime for which an announcement of the key waits.
         end_us = now_us + OVERDUE_LAPS * grid.turn_interval_us
         is_saving = self._announcer.is_due_before(end_us, self.relay is not None)
         # A call under a key that no relay is heard with may reach nobody.
         budget.is_saving_first = self._dispatcher.is_cut_off(now_us) or not self._dispatcher.turn_us
-        budget.saved_us = is_saving * round(MAX_ANSWER_TURNS * grid.airtimes_us[SlotKind.TURN])
+        budget.saved_us = self._announcer.compute_airtime_us() if is_saving else 0
+        # The evidence of a member that lacks the key expires meanwhile.
+        budget.is_saving_before_evidence = is_saving and self._announcer.has_refused_member(
+            now_us - GONE_TIMEOUT_US, now_us - grid.turn_interval_us
+        )
         if activity in (Activity.TURN, Activity.WINDOW):  # Those frames are cut to the balance.
             return budget.get_balance_us(now_us) >= airtime_us
         if self._state.is_ended and kind is SlotKind.REPORT:
@@ -309,7 +319,7 @@ class LimitedGossip(Gossip):
         return is_due
 
     def _claim_announcement(self, now_us: int) -> bool:
-        airtime_us = self.grid.airtimes_us[SlotKind.TURN] + self._budget.notice_reserve_us
+        airtime_us = self._announcer.compute_airtime_us() + self._budget.notice_reserve_us
         is_affordable = self._budget.get_balance_us(now_us) >= airtime_us
         return is_affordable and super()._claim_announcement(now_us)
 
@@ -329,7 +339,8 @@ class LimitedGossip(Gossip):
 
     def _needs_requests(self, now_us: int) -> bool:
         """A relay's requests go in its turns."""
-        if self._context.is_repeater or now_us < self._request_us + self.grid.turn_interval_us:
+        is_early = now_us < self._request_us + self.grid.turn_interval_us
+        if is_early or self._context.is_repeater or self._state.is_ended:
             return False
         is_due = not self._repair.is_relay and now_us >= self._repair.get_due_us(True)
         return is_due or self._needs_filters(now_us)
@@ -337,7 +348,8 @@ class LimitedGossip(Gossip):
     def _needs_filters(self, now_us: int) -> bool:
         filters = self._builder.filters
         return now_us >= filters.due_us and (
-            not self._has_backlog(now_us) or (not self._repair.is_relay and filters.is_overdue(now_us))
+            not self._has_backlog(now_us)
+            or (not self._repair.is_relay and filters.is_overdue(now_us))
         )
 
     def _has_backlog(self, now_us: int) -> bool:
@@ -385,11 +397,13 @@ class LimitedGossip(Gossip):
         priority, first, max_bits = Priority.LOCAL, records, body.free_bits
         if (call := next(filter(self._is_new_call, calls), None)) or self._state.is_ended:
             priority, first = Priority.CALL, records[: records.index(call or records[0]) + 1]
-        elif not calls and self._window.is_awaited(records[0]):
+        elif calls:
+            first = records[: records.index(calls[-1]) + 1]
+        elif self._window.is_awaited(records[0]):
             max_bits = max(ANSWER_BITS, body.count_bits(create_update(self._state, records[0])))
-        elif attempt_count and not calls and now_us < self._window_us + SWEEP_PERIOD_US:
+        elif attempt_count and now_us < self._window_us + SWEEP_PERIOD_US:
             priority = Priority.MAIL
-        elif not calls and all(map(self._is_answer, records)):
+        elif all(map(self._is_answer, records)):
             priority = Priority.TRANSIT
         size_bits = 0
         for record in first:

@@ -29,7 +29,10 @@ def add_own_filters(repair: Repair, state: NodeState, body: FrameBody, rng: rand
         needed_bits = sum(HEADER_BITS + RECORD_BITS * count_records(x) for x in topics[index:])
         share = (HEADER_BITS + RECORD_BITS * count_records(topic)) / needed_bits
         size_bits = min(max(round(share * body.free_bits), MIN_SIZE_BITS), body.free_bits)
-        count, reserved_bits = max(1, (size_bits - HEADER_BITS) // RECORD_BITS), body.free_bits - size_bits
+        count, reserved_bits = (
+            max(1, (size_bits - HEADER_BITS) // RECORD_BITS),
+            body.free_bits - size_bits,
+        )
         is_random = count < count_records(topic) and rng.random() < 0.5
         repair.add_sweep(body, reserved_bits, 0 if is_random else count, topic)
 

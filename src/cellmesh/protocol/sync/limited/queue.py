@@ -108,7 +108,7 @@ class LimitedQueue(GossipQueue):
             served_us = self._served_us.get(stream, DISTANT_PAST_US)
             rank = (Rank.MESSAGE, -1) if self.is_awaited(item) else (stream[0], index)
             is_started = item.offset and stream[1] != OVERDUE_OWNER
-            return not is_first, not is_started, *rank, served_us
+            return not is_first, is_end(item.record), not is_started, *rank, served_us
 
         return sort_messages(sorted(items, key=compute_order))
 
@@ -130,6 +130,10 @@ class LimitedQueue(GossipQueue):
             for item in self._items.values()
             if item.is_repeat and item.queued_us < before_us and item.missing_exposure > 1
         ]
+
+    def mark_urgent(self, key: Key) -> None:
+        if (item := self._items.get(key)) is not None:
+            item.is_urgent = True
 
     def is_awaited(self, item: QueuedItem) -> bool:
         return item.demand > 0 and item.record.key in self.awaited

@@ -3,8 +3,10 @@
 from functools import cached_property
 from itertools import takewhile
 
+from cellmesh.protocol.context import DISTANT_PAST_US
+from cellmesh.protocol.core.presence import SHUTDOWN_NOTICE_US
 from cellmesh.protocol.core.recipients import is_direct
-from cellmesh.protocol.core.records import Cell, Key, Message, Record
+from cellmesh.protocol.core.records import Cell, Key, Message, Record, is_end
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.limited.queue import LimitedQueue
 from cellmesh.protocol.sync.queue import QueuedItem
@@ -28,6 +30,13 @@ class LimitedRelay(Relay):
     def _sent_keys(self) -> dict[int, set[Key]]:
         """By sender: the messages of its ring whose body this relay has sent."""
         return {}
+
+    def push_record(self, record: Record, now_us: int) -> None:
+        """Readers need a shutdown notice sooner than a sweep brings it, so it counts as a call."""
+        super().push_record(record, now_us)
+        created_us = self._state.store.get_created_us(record) if is_end(record) else DISTANT_PAST_US
+        if now_us < created_us + SHUTDOWN_NOTICE_US:
+            self.queue.mark_urgent(record.key)
 
     def push_last_positions(self, cells: list[Cell], now_us: int) -> None:
         for cell in cells:
@@ -80,8 +89,10 @@ class LimitedRelay(Relay):
         purpose = None if item.is_pushed else Purpose.REPAIR
         if any(body.add_item(x, purpose) for x in (*self._attach_identity(body, update), update)):
             item.offset, share = 0, 1.0
-        elif self._is_long(body, update) and body.free_bits > HEADROOM_BITS and (
-            fragment := self._fragmenter.add_fragment(body, update, item.offset, purpose)
+        elif (
+            self._is_long(body, update)
+            and body.free_bits > HEADROOM_BITS
+            and (fragment := self._fragmenter.add_fragment(body, update, item.offset, purpose))
         ):
             item.offset = (fragment.offset + len(fragment.data)) % fragment.size_bytes
             share = len(fragment.data) / fragment.size_bytes

@@ -90,7 +90,8 @@ class TurnBuilder:
         needs_sets = is_routine or stage is not None or self._liveness.is_renewal_due(now_us)
         # All evidence beyond this repeater waits for its turn, which outweighs its own notice.
         is_retry = stage == self.sweep.sent and not self._liveness.renewals.is_deep
-        priority = Priority.CALL if self._has_sweep and not is_retry else Priority.EVIDENCE
+        is_first = self._has_sweep and not (is_retry or budget.is_saving_before_evidence)
+        priority = Priority.CALL if is_first else Priority.EVIDENCE
         is_due = needs_sets and allowance.can_afford(header_bits + sets_bits, priority)
         if calls:  # Evidence takes the airtime for which it waits only if that is old.
             is_due &= now_us > self._turn_us + SWEEP_PERIOD_US
@@ -114,7 +115,8 @@ class TurnBuilder:
         for item in header[1:]:
             if body.add_item(item) and isinstance(item, Route):
                 self._note_sent_route(item, now_us)
-        if now_us > self._mail_us + 2 * MAX_MAIL_WAIT_US:  # Calls leave no balance for evidence.
+        # Calls may leave no balance for evidence.
+        if now_us > self._mail_us + 2 * MAX_MAIL_WAIT_US and not budget.is_saving_before_evidence:
             body.free_bits = free_bits - (body.writer.size_bits - size_bits)
         else:
             allowance.limit_size(Priority.EVIDENCE)

@@ -29,8 +29,9 @@ MAX_CALL_COUNT = 64
 
 
 def is_pressing(record: Record) -> bool:
-    """Return whether `record` is a call for help, or must precede a change of the network key."""
-    return is_urgent(record) or (isinstance(record, Cell) and record.kind == REVOCATION)
+    """Return whether `record` is a call for help or a shutdown notice, or precedes a new key."""
+    is_revocation = isinstance(record, Cell) and record.kind == REVOCATION
+    return is_urgent(record) or is_end(record) or is_revocation
 
 
 class _Attempt(NamedTuple):
@@ -47,21 +48,19 @@ class LimitedOffers(Offers):
         """Of the last calls: their sends by nodes other than the author."""
         return {}
 
-    def note_call(self, record: Record, is_author: bool, is_repeater: bool, now_us: int) -> None:
+    def note_call(self, record: Record, is_author: bool, is_echo: bool, now_us: int) -> None:
         """Take a new call. Unless a repeater echoes it, no tree may reach all radios."""
         counts = self._copy_counts
         if record not in counts:
             self._add_record(record, CALL_DELAY_ROUNDS * self._grid.round_us, now_us)
-        counts[record] = counts.get(record, 0) + (CALL_COPY_COUNT if is_repeater else not is_author)
+        counts[record] = counts.get(record, 0) + (CALL_COPY_COUNT if is_echo else not is_author)
         if counts[record] >= CALL_COPY_COUNT:
             self.remove_record(record.key)
         if len(counts) > MAX_CALL_COUNT:
             del counts[next(iter(counts))]
 
     def note_overheard_record(self, record: Record, is_relay: bool, now_us: int) -> None:
-        """Any other record is repeated by its author, or offered to the filter that lacks it."""
-        if not is_relay and is_end(record):
-            self._add_record(record, 0, now_us)
+        """Its author repeats it, and any holder offers it to a filter that lacks it."""
 
     def note_echo(self, record: Record, now_us: int) -> bool:
         return not self._is_carried(record) and super().note_echo(record, now_us)
