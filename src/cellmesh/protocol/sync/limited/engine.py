@@ -24,6 +24,7 @@ from cellmesh.protocol.sync.limited.frame_acknowledgements import FrameAcknowled
 from cellmesh.protocol.sync.limited.last_positions import list_last_positions
 from cellmesh.protocol.sync.limited.liveness import LimitedLiveness
 from cellmesh.protocol.sync.limited.relay import LimitedRelay
+from cellmesh.protocol.sync.limited.renewals import ANSWER_NODE_COUNT
 from cellmesh.protocol.sync.limited.sweep import GATHERING_US, SWEEP_PERIOD_US, Stage, Sweep
 from cellmesh.protocol.sync.limited.turns import (
     CLOCK_INTERVAL_US,
@@ -112,7 +113,8 @@ class LimitedGossip(Gossip):
             frame._replace(items=self._frame_log.expand_items(items)), margin_db, now_us
         )
         self._note_records(frame, pending, now_us)
-        if not (self._repair.is_relay or origin.sender in self.grid.initial_colours):
+        has_requests = bool(requests) or Filter in map(type, items)
+        if has_requests and not (self._repair.is_relay or origin.sender in self.grid.initial_colours):
             self._answer_neighbour(frame, now_us)
         report = next((each for each in items if isinstance(each, TurnReport)), None)
         # A relay that has restarted has lost its queue and its evidence.
@@ -172,13 +174,18 @@ class LimitedGossip(Gossip):
     def _answer_neighbour(self, frame: Frame, now_us: int) -> None:
         """The radios together have far more airtime than their relay, so each answers too."""
         origin = frame.origin._replace(is_turn=False)
+        # Answers that collide stop no others, so among many nodes only about one holder answers.
+        share = ANSWER_NODE_COUNT / self._framer.count_senders()
+        is_drawn = share >= 1 or self._context.rng.random() < share**2
         for item in frame.items:
             if isinstance(item, MissingMessages) or (
                 isinstance(item, Filter) and item.topic not in ROW_TOPICS
             ):
                 for record in self._repair.list_peer_answers(item, origin):
                     is_header = isinstance(record, Message) and record.body is None
-                    if is_header or self._is_answer_needed(origin, record, now_us):
+                    if (is_drawn or self._records.is_author(self._context.address, record)) and (
+                        is_header or self._is_answer_needed(origin, record, now_us)
+                    ):
                         self._records.offer_record(record, 1, now_us)
 
     def _note_stage(self, origin: FrameOrigin, report: TurnReport, now_us: int) -> None:
