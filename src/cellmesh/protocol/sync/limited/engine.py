@@ -3,6 +3,7 @@
 from enum import Enum, auto
 
 from cellmesh.protocol.access.backbone import RENEWAL_MARGIN_DB
+from cellmesh.protocol.access.contention import BUSY_ROUNDS
 from cellmesh.protocol.access.duty import Priority
 from cellmesh.protocol.access.neighbours import GOOD_MARGIN_DB
 from cellmesh.protocol.access.slots import LIMITED_TURN_COUNT, SlotKind
@@ -12,14 +13,11 @@ from cellmesh.protocol.core.node_state import NodeState
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.recipients import map_recipient_names
 from cellmesh.protocol.core.records import Key, Message, Receipt, Record, is_end
-from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.engine import Activity, Gossip
 from cellmesh.protocol.sync.framing import Frame, OutgoingFrame
 from cellmesh.protocol.sync.index import list_topics
-from cellmesh.protocol.sync.limited.airtime import FrameAllowance
 from cellmesh.protocol.sync.limited.awaited import AwaitedRecords
 from cellmesh.protocol.sync.limited.directions import UNKNOWN_HOP, Directions
-from cellmesh.protocol.sync.limited.filters import add_own_filters
 from cellmesh.protocol.sync.limited.frame_acknowledgements import FrameAcknowledgements, FrameLog
 from cellmesh.protocol.sync.limited.last_positions import list_last_positions
 from cellmesh.protocol.sync.limited.liveness import LimitedLiveness
@@ -27,14 +25,12 @@ from cellmesh.protocol.sync.limited.relay import LimitedRelay
 from cellmesh.protocol.sync.limited.renewals import ANSWER_NODE_COUNT
 from cellmesh.protocol.sync.limited.sweep import GATHERING_US, SWEEP_PERIOD_US, Stage, Sweep
 from cellmesh.protocol.sync.limited.turns import (
-    CLOCK_INTERVAL_US,
-    FILTER_BITS,
     OVERDUE_LAPS,
     TurnBuilder,
 )
 from cellmesh.protocol.sync.limited.window import LimitedOffers, LimitedWindow, is_pressing
-from cellmesh.protocol.sync.relay import Relay, create_update
-from cellmesh.protocol.wire.frame_codec import FrameBody
+from cellmesh.protocol.sync.limited.window_frames import ACCESS_PROBABILITY, WindowBuilder
+from cellmesh.protocol.sync.relay import Relay
 from cellmesh.protocol.wire.frames import (
     CELLS_TOPIC,
     ROW_TOPICS,
@@ -48,12 +44,8 @@ from cellmesh.protocol.wire.frames import (
 
 LATE_GATHERING_US = 20 * SECOND_US  # The first turns of a sweep follow its start by about this.
 MIN_REPORT_INTERVAL_US = GATHERING_US // 3
-EAGER_CALL_COUNT = 2  # The attempts of a call that may use the whole balance.
-ACCESS_PROBABILITY = 0.4  # Of a frame that one event may give many radios.
 FILTER_ROUNDS = 6  # For each node in range, between the routine filters of a radio.
-ANSWER_BITS = 500  # An awaited record waits for no more airtime. The preamble takes half as much.
-NAMING_PERIODS = 4  # A parent forgets its child after ten.
-MIN_NOTICE_SHARE = 2 / 3
+MIN_NOTICE_SHARE = 2 / 3  # Of its airtime, which relayed calls leave.
 CHAIN_NEIGHBOUR_COUNT = 2
 RADIO_TURN_INDEX = LIMITED_TURN_COUNT - 1  # The turns before it in a round are the repeaters'.
 
@@ -91,14 +83,25 @@ class LimitedGossip(Gossip):
             self.uplink.confirmations,
             Sweep(self.grid.round_us, context.is_repeater, context.rng),
         )
+        self._windows = WindowBuilder(
+            context,
+            self.grid,
+            state,
+            self._framer,
+            self._budget,
+            self._backbone,
+            self._liveness,
+            self._repair,
+            self._window,
+            self._builder,
+        )
         self._frame_log = FrameLog()
         self._awaited = self._window.awaited = AwaitedRecords(state.store)
         self._repeated_keys: set[Key] = set()  # Those that the last frame has requested again.
         self._session_ids: dict[int, int] = {}  # By relay.
         self._heard_phase = Phase.NONE
-        self._named_parent: tuple[int | None, int] = (None, DISTANT_PAST_US)  # And when.
         self._trigger: Trigger | None = None
-        self._control_us = self._request_us = self._window_us = self._clock_us = DISTANT_PAST_US
+        self._control_us = DISTANT_PAST_US
 
     def _receive_items(self, frame: Frame, margin_db: float, now_us: int) -> None:
         origin, neighbour = frame.origin, self._neighbours.get(frame.origin.sender)
@@ -114,7 +117,9 @@ class LimitedGossip(Gossip):
         )
         self._note_records(frame, pending, now_us)
         has_requests = bool(requests) or Filter in map(type, items)
-        if has_requests and not (self._repair.is_relay or origin.sender in self.grid.initial_colours):
+        if has_requests and not (
+            self._repair.is_relay or origin.sender in self.grid.initial_colours
+        ):
             self._answer_neighbour(frame, now_us)
         report = next((each for each in items if isinstance(each, TurnReport)), None)
         # A relay that has restarted has lost its queue and its evidence.
@@ -174,9 +179,10 @@ class LimitedGossip(Gossip):
     def _answer_neighbour(self, frame: Frame, now_us: int) -> None:
         """The radios together have far more airtime than their relay, so each answers too."""
         origin = frame.origin._replace(is_turn=False)
-        # Answers that collide stop no others, so among many nodes only about one holder answers.
+        # Answers that collide stop no others, so among many nodes only a few holders answer.
         share = ANSWER_NODE_COUNT / self._framer.count_senders()
-        is_drawn = share >= 1 or self._context.rng.random() < share**2
+        busy_count = self._window.backoff.count_busy_windows(frame.slot, BUSY_ROUNDS)
+        is_drawn = self._context.rng.random() < share ** (1 + (2 * busy_count > BUSY_ROUNDS))
         for item in frame.items:
             if isinstance(item, MissingMessages) or (
                 isinstance(item, Filter) and item.topic not in ROW_TOPICS
@@ -242,7 +248,7 @@ class LimitedGossip(Gossip):
         return grid.get_slot(SlotKind.TURN, self._context.rng.choice(own_turns))
 
     def _find_window(self, first_slot: int, now_us: int) -> int | None:
-        if self._needs_requests(now_us) or self._needs_sets(now_us) or self._needs_route(now_us):
+        if self._windows.has_control_items(now_us):
             return self.grid.find_slot(SlotKind.WINDOW, first_slot)
         return super()._find_window(first_slot, now_us)
 
@@ -309,7 +315,7 @@ class LimitedGossip(Gossip):
             return budget.can_afford(airtime_us, Priority.CALL, now_us)
         if activity is Activity.REPORT and self.relay is None:
             # A window is evidence too, so a report takes no airtime for which a record waits.
-            is_heard = now_us < self._window_us + SWEEP_PERIOD_US
+            is_heard = now_us < self._windows.sent_us + SWEEP_PERIOD_US
             is_needless = is_heard and self._window.has_due_records(False, now_us)
             return not is_needless and budget.can_afford(airtime_us, Priority.EVIDENCE, now_us)
         return self._claim_control_frame(grid.airtimes_us[kind], now_us)
@@ -330,132 +336,22 @@ class LimitedGossip(Gossip):
         is_affordable = self._budget.get_balance_us(now_us) >= airtime_us
         return is_affordable and super()._claim_announcement(now_us)
 
-    def _needs_sets(self, now_us: int) -> bool:
-        return not self._context.is_repeater and self._liveness.is_window_due(now_us)
-
-    def _needs_route(self, now_us: int) -> bool:
-        """A radio that relays forwards nothing at once unless a child names it."""
-        route, (parent, named_us) = self._backbone.route, self._named_parent
-        return (
-            self.relay is None
-            and route is not None
-            and self._backbone.has_radio_parent()
-            and now_us
-            > named_us + SWEEP_PERIOD_US * (NAMING_PERIODS if route.parent == parent else 0.25)
-        )
-
-    def _needs_requests(self, now_us: int) -> bool:
-        """A relay's requests go in its turns."""
-        is_early = now_us < self._request_us + self.grid.turn_interval_us
-        if is_early or self._context.is_repeater or self._state.is_ended:
-            return False
-        is_due = not self._repair.is_relay and now_us >= self._repair.get_due_us(True)
-        return is_due or self._needs_filters(now_us)
-
-    def _needs_filters(self, now_us: int) -> bool:
-        filters = self._builder.filters
-        return now_us >= filters.due_us and (
-            not self._has_backlog(now_us)
-            or (not self._repair.is_relay and filters.is_overdue(now_us))
-        )
-
-    def _has_backlog(self, now_us: int) -> bool:
-        """Filters would take the airtime of the records for which other nodes wait."""
-        if self.relay is not None:
-            return self._builder.has_backlog
-        return self._window.has_due_records(False, now_us)
-
     def _build_window(self, slot: int, now_us: int) -> OutgoingFrame | None:
-        context, backbone = self._context, self._backbone
-        # A root without a neighbour may be on another clock.
-        has_clock = backbone.is_root and backbone.get_parent() is None
-        has_clock |= now_us > self._clock_us + CLOCK_INTERVAL_US
-        frame = self._framer.create_frame(slot, has_clock)
-        body, allowance = frame.body, FrameAllowance(frame, self._budget, context.radio, now_us)
-        if records := self._window.list_due_records(self.relay is not None, now_us):
-            self._add_window_records(allowance, records)
-        if not body.items and context.rng.random() > ACCESS_PROBABILITY:
-            return None
-        if self._needs_sets(now_us):
-            sets = self._liveness.build_sets(body, True, now_us)
-            if allowance.can_afford(sum(map(body.count_bits, sets)), Priority.EVIDENCE):
-                self._liveness.add_sets(body, sets, now_us)
-        if self._needs_route(now_us) and allowance.can_afford(0, Priority.EVIDENCE):
-            self._add_route(body, now_us)
-        request_bits = FILTER_BITS * (1 + self._needs_filters(now_us))
-        if self._needs_requests(now_us) and allowance.can_afford(request_bits, Priority.LOCAL):
-            self._add_window_requests(allowance)
-        if body.items:
-            if self.relay is None and backbone.has_radio_parent():  # The last one may be lost.
-                self._add_route(body, now_us)
-            self._window_us, self._clock_us = now_us, now_us if has_clock else self._clock_us
-            self._frame_log.note_frame(body.items)
+        has_records = self._window.has_due_records(self.relay is not None, now_us)
+        if (frame := self._windows.build_window(slot, now_us)) is not None:
+            self._frame_log.note_frame(frame.body.items)
             return frame
-        if records or context.is_repeater or not self.uplink.find_window(slot, now_us):
+        if (
+            has_records
+            or self._context.is_repeater
+            or self._context.rng.random() > ACCESS_PROBABILITY
+        ):
             return None
-        is_due = self._claim_control_frame(self.grid.airtimes_us[SlotKind.WINDOW], now_us)
+        airtime_us = self.grid.airtimes_us[SlotKind.WINDOW]
+        is_due = self.uplink.find_window(slot, now_us) and self._claim_control_frame(
+            airtime_us, now_us
+        )
         return self.uplink.build_window(slot, now_us) if is_due else None
-
-    def _add_window_records(self, allowance: FrameAllowance, records: list[Record]) -> None:
-        """Add `records` once the balance pays for all of them, or for a whole window."""
-        body, now_us, backbone = allowance.frame.body, allowance.now_us, self._backbone
-        calls = list(filter(is_pressing, records))
-        attempt_count = min(map(self._window.count_attempts, calls or records))
-        priority, first, max_bits = Priority.LOCAL, records, body.free_bits
-        if (call := next(filter(self._is_new_call, calls), None)) or self._state.is_ended:
-            priority, first = Priority.CALL, records[: records.index(call or records[0]) + 1]
-        elif calls:
-            first = records[: records.index(calls[-1]) + 1]
-        elif self._window.is_awaited(records[0]):
-            max_bits = max(ANSWER_BITS, body.count_bits(create_update(self._state, records[0])))
-        elif attempt_count and now_us < self._window_us + SWEEP_PERIOD_US:
-            priority = Priority.MAIL
-        elif all(map(self._is_answer, records)):
-            priority = Priority.TRANSIT
-        size_bits = 0
-        for record in first:
-            if size_bits < max_bits:
-                size_bits += body.count_bits(create_update(self._state, record))
-        if not (self._state.is_ended or allowance.can_afford(min(size_bits, max_bits), priority)):
-            return
-        slot_bits = body.free_bits
-        allowance.limit_size(priority)
-        self._window.add_due_records(body, records, slot_bits, now_us)
-        needs_route = backbone.needs_advertisement(now_us) or backbone.has_one_way_parent()
-        if attempt_count and needs_route:
-            self._add_route(body, now_us)
-
-    def _add_route(self, body: FrameBody, now_us: int) -> None:
-        route = self._backbone.get_advertisement(now_us)
-        if route is not None and route not in body.items and body.add_item(route):
-            self._backbone.note_advertisement(False, now_us)
-            self._named_parent = (route.parent, now_us)
-
-    def _is_answer(self, record: Record) -> bool:
-        return record.key not in self._state.unacknowledged
-
-    def _is_new_call(self, record: Record) -> bool:
-        is_own = record.key in self._state.unacknowledged
-        return is_own and self._window.count_attempts(record) < EAGER_CALL_COUNT
-
-    def _add_window_requests(self, allowance: FrameAllowance) -> None:
-        body, now_us = allowance.frame.body, allowance.now_us
-        allowance.limit_size(Priority.LOCAL)
-        item_count = len(body.items)
-        self._repair.add_message_requests(body, 0, now_us)
-        free_bits, has_backlog = body.free_bits, self._has_backlog(now_us)
-        allowance.limit_size(Priority.MAIL)
-        body.free_bits = max(body.free_bits * (not has_backlog), min(free_bits, 2 * FILTER_BITS))
-        if not has_backlog:
-            self._repair.add_requests(body, 0, now_us)
-        if self._needs_filters(now_us):
-            if self._builder.filters.is_after_absence:
-                for cell in list_last_positions(self._state, self._context.address, now_us):
-                    body.add_item(create_update(self._state, cell), Purpose.REPAIR, FILTER_BITS)
-            self._builder.filters.note_send(now_us)
-            add_own_filters(self._repair, self._state, body, self._context.rng)
-        if len(body.items) > item_count or not item_count:
-            self._request_us = now_us
 
     def _update_peers(self, relay: Relay, now_us: int) -> None:
         assert isinstance(relay, LimitedRelay)
