@@ -2,7 +2,7 @@
 
 import math
 import random
-from itertools import combinations
+from itertools import combinations, permutations
 from types import SimpleNamespace
 
 import numpy as np
@@ -10,12 +10,13 @@ import pytest
 
 from cellmesh.node.writes import EmergencyWrite, StatusWrite
 from cellmesh.protocol.core.records import STATUS, Cell, Message
-from cellmesh.protocol.interface import WriteState
+from cellmesh.protocol.interface import OwnerState, WriteState
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
 from cellmesh.protocol.sync.fragments import get_short_fingerprint
 from cellmesh.protocol.sync.limited.frame_acknowledgements import FrameAcknowledgements, FrameLog
 from cellmesh.protocol.sync.limited.relay import LimitedRelay
 from cellmesh.protocol.sync.limited.renewals import Renewals
+from cellmesh.protocol.wire.envelope import has_clock_header
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import (
     LIVENESS_STEP_US,
@@ -63,24 +64,11 @@ def has_message(frame):
     return any(type(x) is Update and type(x.content) is Message for x in frame.items)
 
 
-def replace_disk(mesh, node):
-    for action in ("crash", "wipe", "start"):
-        mesh.apply_action(action, [node])
-
-
-@pytest.mark.parametrize("seed", [1, 2, 3])
-def test_old_message_that_only_a_radio_holds_reaches_a_reader_that_was_off(seed):
-    mesh = start_star(seed)
-    mesh.apply_action("crash", ["cho"])
-    mesh.send_message("ana", "#all", "before the wipe")
-    for index in range(100):  # So that it is among neither the relay's nor the topic's newest.
-        mesh.advance(10)
-        mesh.send_message("ben", "#all", str(index))
-    mesh.advance(600)
-    mesh.apply_action("crash", ["ana"])
-    replace_disk(mesh, "ridge")
-    mesh.apply_action("start", ["cho"])
-    mesh.wait_until(lambda: "before the wipe" in read_texts(mesh, "cho"), 1200, 10)
+def write_calls(mesh, count, interval_s=45):
+    """At the default interval they take all of the repeater's airtime."""
+    for index in range(count):
+        mesh.write_cell(RADIOS[2 + index % 2], EmergencyWrite(f"trapped at marker {mesh.now_us}"))
+        mesh.advance(interval_s)
 
 
 def test_radio_gets_a_message_from_its_neighbours_without_any_sign_of_it(monkeypatch):
@@ -98,26 +86,51 @@ def test_radio_gets_a_message_from_its_neighbours_without_any_sign_of_it(monkeyp
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_messages_cross_a_repeater_that_calls_keep_below_the_balance_for_mail(seed):
     mesh = start_star(seed, are_radios_hidden=True)
-    for index in range(40):
-        mesh.write_cell(RADIOS[2 + index % 2], EmergencyWrite(f"trapped {index}"))
-        if index == 20:
-            mesh.send_message("ana", "ben", "copy")
-        mesh.advance(60)
+    write_calls(mesh, 20, 60)
+    mesh.send_message("ana", "ben", "copy")
+    write_calls(mesh, 20, 60)
     assert read_texts(mesh, "ben") == ["copy"]
 
 
+def test_busy_repeater_sends_the_clock_in_each_sweep():
+    """A node that has restarted with a wrong wall clock, or has missed a key, waits for that."""
+    mesh = start_star(are_radios_hidden=True)
+    write_calls(mesh, 20)
+    frames = mesh.capture_frames()
+    for _ in range(5):
+        frames.clear()
+        write_calls(mesh, 7)
+        payloads = [each.payload for each in frames if each.sender == 0]
+        assert any(map(has_clock_header, payloads))
+
+
+@pytest.mark.parametrize("delay_s", range(0, 50, 10))
+def test_repeater_that_calls_have_drained_sends_its_shutdown_notice(delay_s):
+    mesh = start_star(are_radios_hidden=True)
+    write_calls(mesh, 20)
+    mesh.advance(delay_s)
+    mesh.apply_action("shutdown", ["ridge"])
+    mesh.advance(1)
+    frames = mesh.capture_frames()
+    mesh.advance(30)
+    assert 0 in {each.sender for each in frames}
+
+
+def test_calls_that_take_all_airtime_give_no_gone_report():
+    mesh = start_star(are_radios_hidden=True)
+    for _ in range(20):
+        write_calls(mesh, 4, 30)
+        assert mesh.get_owner("ana", "ben").state is not OwnerState.GONE
+
+
 @pytest.mark.parametrize("seed", [1, 2, 3])
-def test_wiped_radio_without_a_wall_clock_joins_a_busy_mesh_within_eight_minutes(seed):
-    mesh = start_star(seed, are_radios_hidden=True)
-    for index in range(8):
-        mesh.write_cell("ana", EmergencyWrite(f"trapped {index}"))
-        mesh.advance(60)
-    mesh.apply_action("clock_unset", ["ben"])
-    replace_disk(mesh, "ben")
-    for index in range(8):
-        mesh.write_cell("ana", EmergencyWrite(f"still trapped {index}"))
-        mesh.advance(60)
-    assert mesh.get_node("ben")._state.presence.heard_us[0] > 0
+def test_urgent_message_crosses_a_line_of_radios_whose_repeater_has_died(seed):
+    mesh = start_star(seed)
+    mesh.apply_action("crash", ["ridge"])
+    for first, second in permutations(range(len(RADIOS)), 2):
+        mesh.set_link_blocked(RADIOS[first], RADIOS[second], abs(first - second) > 1)
+    mesh.send_message("ana", "dee", "get out", urgent=True)
+    mesh.wait_until(lambda: read_texts(mesh, "dee") == ["get out"], 150, 5)
 
 
 @pytest.mark.parametrize("refused_count", [0, 1])

@@ -66,6 +66,7 @@ class TurnBuilder:
     _clock_us: int = DISTANT_PAST_US
     _rows_us: int = DISTANT_PAST_US
     _route_us: int = DISTANT_PAST_US
+    _sets_us: int = 0
     _mail_us: int = 0  # Of the last turn that had mail, or left none.
     _parent: tuple[int | None, int] = (None, 0)  # The advertised one, and since when.
     _is_resigning: bool = False  # In the last turn.
@@ -96,6 +97,8 @@ class TurnBuilder:
         if calls:  # Evidence takes the airtime for which it waits only if that is old.
             is_due &= now_us > self._turn_us + SWEEP_PERIOD_US
             call_bits = body.count_bits(header[0]) + relay.count_item_bits(body, calls[0])
+            if needs_sets and now_us > self._sets_us + 2 * SWEEP_PERIOD_US:
+                call_bits, priority = call_bits + sets_bits, Priority.CALL  # Or calls starve them.
             is_due |= allowance.can_afford(call_bits, Priority.CALL)
         if not (is_due or (not calls and self._is_mail_due(relay, allowance, items, header_bits))):
             return None
@@ -112,6 +115,7 @@ class TurnBuilder:
         items = queue.list_waiting_items(now_us)
         if needs_sets or sets_bits < SHORT_SET_BITS:
             self._liveness.add_sets(body, sets, now_us)
+            self._sets_us = now_us if sets[-1] in body.items else self._sets_us
         for item in header[1:]:
             if body.add_item(item) and isinstance(item, Route):
                 self._note_sent_route(item, now_us)

@@ -51,7 +51,7 @@ class WindowBuilder:
         context, backbone = self._context, self._backbone
         # A root without a neighbour may be on another clock.
         has_clock = backbone.is_root and backbone.get_parent() is None
-        has_clock |= now_us > self._clock_us + CLOCK_INTERVAL_US
+        has_clock |= now_us > self._clock_us + CLOCK_INTERVAL_US and not self._state.is_ended
         frame = self._framer.create_frame(slot, has_clock)
         body, allowance = frame.body, FrameAllowance(frame, self._budget, context.radio, now_us)
         if records := self._window.list_due_records(self._backbone.is_relay, now_us):
