@@ -104,14 +104,14 @@ def test_busy_repeater_sends_the_clock_in_each_sweep():
         assert any(map(has_clock_header, payloads))
 
 
-@pytest.mark.parametrize("delay_s", range(0, 50, 10))
-def test_repeater_that_calls_have_drained_sends_its_shutdown_notice(delay_s):
-    mesh = start_star(are_radios_hidden=True)
-    write_calls(mesh, 20)
-    mesh.advance(delay_s)
-    mesh.apply_action("shutdown", ["ridge"])
-    mesh.advance(1)
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_repeater_that_calls_have_drained_sends_its_shutdown_notice(seed):
+    mesh = start_star(seed, are_radios_hidden=True)
+    write_calls(mesh, 30, 30)
     frames = mesh.capture_frames()
+    mesh.wait_until(lambda: 0 in {each.sender for each in frames}, 120, 1)
+    mesh.apply_action("shutdown", ["ridge"])
+    frames.clear()
     mesh.advance(30)
     assert 0 in {each.sender for each in frames}
 

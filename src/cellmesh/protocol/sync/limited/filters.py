@@ -41,6 +41,7 @@ class FilterTimer:
     def __init__(self) -> None:
         self._remaining_count = self._sent_us = 0
         self.due_us = NEVER_US
+        self.is_weak = False  # The link to the parent.
 
     @property
     def is_after_absence(self) -> bool:
@@ -56,6 +57,7 @@ class FilterTimer:
 
     def note_spare_airtime(self, interval_us: int, is_weak: bool, now_us: int) -> None:
         """No node can tell that it lacks a sender's last messages, so filters also recur."""
+        self.is_weak = is_weak
         delay_us = max(interval_us, MIN_INTERVAL_US) // (WEAK_RATE_FACTOR if is_weak else 1)
         if interval_us and now_us >= self._sent_us + delay_us:
             self.due_us = min(self.due_us, now_us)

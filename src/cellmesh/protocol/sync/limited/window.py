@@ -51,10 +51,12 @@ class LimitedOffers(Offers):
     def note_call(self, record: Record, is_author: bool, is_echo: bool, now_us: int) -> None:
         """Take a new call. Unless a repeater echoes it, no tree may reach all radios."""
         counts = self._copy_counts
-        if record not in counts:
+        is_retry = record in counts and record.key not in self._records  # The own send counts.
+        count = counts.get(record, 0) + (CALL_COPY_COUNT if is_echo else is_retry or not is_author)
+        counts[record] = count
+        if count < CALL_COPY_COUNT and (is_author or not is_retry):
             self._add_record(record, CALL_DELAY_ROUNDS * self._grid.round_us, now_us)
-        counts[record] = counts.get(record, 0) + (CALL_COPY_COUNT if is_echo else not is_author)
-        if counts[record] >= CALL_COPY_COUNT:
+        if count >= CALL_COPY_COUNT:
             self.remove_record(record.key)
         if len(counts) > MAX_CALL_COUNT:
             del counts[next(iter(counts))]

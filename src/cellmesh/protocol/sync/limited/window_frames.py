@@ -95,10 +95,11 @@ class WindowBuilder:
 
     def _needs_filters(self, now_us: int) -> bool:
         filters = self._turns.filters
-        return now_us >= filters.due_us and (
-            not self._has_backlog(now_us)
-            or (not self._repair.is_relay and filters.is_overdue(now_us))
-        )
+        if now_us < filters.due_us:
+            return False
+        if self._repair.is_relay:  # One in a turn costs no preamble, but few nodes may hear that.
+            return filters.is_weak and not self._has_backlog(now_us)
+        return filters.is_overdue(now_us) or not self._has_backlog(now_us)
 
     def _has_backlog(self, now_us: int) -> bool:
         """Filters would take the airtime of the records for which other nodes wait."""
