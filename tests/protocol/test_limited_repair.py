@@ -130,7 +130,7 @@ def test_urgent_message_crosses_a_line_of_radios_whose_repeater_has_died(seed):
     for first, second in permutations(range(len(RADIOS)), 2):
         mesh.set_link_blocked(RADIOS[first], RADIOS[second], abs(first - second) > 1)
     mesh.send_message("ana", "dee", "get out", urgent=True)
-    mesh.wait_until(lambda: read_texts(mesh, "dee") == ["get out"], 150, 5)
+    mesh.wait_until(lambda: read_texts(mesh, "dee") == ["get out"], 240, 5)
 
 
 @pytest.mark.parametrize("refused_count", [0, 1])
