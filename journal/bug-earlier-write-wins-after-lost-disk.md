@@ -36,6 +36,9 @@ The owner keeps its call if either kind proves that the clear's disk never knew 
 A model tester then raised an ended call with it: the clear's disk had not ended the backup's call, but a third one had, which only the call log says. So the rule now covers only a call that no node has acknowledged,
 on a disk that is not known to be restored. Tests: `test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock`, `test_call_of_a_backup_yields_to_the_clear_of_an_unrelated_disk`.
 
+An acknowledged call then lost its cell in seeds 2002446 and 334669. The owner now keeps that too, but first ignores the clear for 60 s, in which repair brings the call log. If the log ends the call, it adopts the clear.
+The cost: after an unnoticed rollback, a call that a third disk has ended stays active until a client clears it, if the log takes longer than that. Test: `test_acknowledged_call_keeps_its_cell_over_an_earlier_clear`.
+
 ## A reader went back to a leading clock's write
 
 In seeds 1002121 and 1001981 with `--fire-day --season`, a reader had shown a wiped radio's "need help", and then showed its lost disk's "all clear", whose mesh clock had been ahead. The reader withholds a version
@@ -60,9 +63,12 @@ A call for help is [safe](calls.md) in all of these, and the owner says `last_kn
 | The same after a backup of a write without a wall clock, more than three such boots old | Its receipt has left the ring of three | An unbounded ring. One receipt for each disk would also cover a restored disk's new writes | The same |
 | A wiped reader shows an adopted position or telemetry | A fix has no hash to carry the mark | Two layouts of rows for guesses. Not built: the next fix or reading replaces such a guess, unless it was set by hand | `test_wiped_reader_does_not_show_a_position_that_its_owner_has_adopted` |
 | A new reader withholds a restored place that is older than an adopted one | The code counts places oldest first | A range of places. Not built: with 16 places that is 1,096 codes instead of 136, so a wrong set of texts would pass once in 950 times instead of 7,700 | `test_wiped_reader_shows_a_restored_place_that_is_older_than_an_adopted_one` |
-| A clear takes the cell of a later call that is acknowledged, or was raised in contact while the clear's disk has ended calls of other boots | Only the last end receipts travel with it | All of them, or waiting for the call log | `test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock` |
+| A clear takes the cell of a later call that was raised in contact, while the clear's disk has ended calls of other boots | Only the last end receipts travel with it | All of them, or waiting for the call log | `test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock` |
 | A write without a wall clock, dated by a lagging mesh clock, yields after a restart (season seeds 3022 and 40059: telemetry that never left its owner) | A restored backup of an earlier write looks the same | A receipt for every write without a wall clock, also in contact | `test_later_status_is_kept_although_nothing_orders_it` |
 | Readers store an earlier status with a higher stamp until its owner is heard again, and list it as `last_known` | Stores must agree, so only the owner chooses by the write times | | |
+
+We tried a tolerance of 1 s instead of 15 s for a version with a receipt, which decides seed 2002303, where the wipe followed the write by 10 s. It was dropped: a disk that adopts a version without a receipt
+knows its write time only to 15 s, so its successor could seem earlier than the backup's own copy.
 
 Where the two disks' wall clocks were both set, and one was wrong, the later wall time wins even if the stamps were right.
 In 2,000 random histories with dense disk losses and steps of an hour, the earlier write won in 23 before the write times and in 20 after; 3 of those 20 are new.

@@ -256,6 +256,23 @@ def test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock(
     assert EMERGENCY in ben.view_owner(ana).cells
 
 
+def test_acknowledged_call_keeps_its_cell_over_an_earlier_clear(ana, ben, cho):
+    ana.wall_clock_error_s = HOUR_S
+    ana.wipe().synchronize_clocks(ben)
+    write_emergencies(ana, "earlier", None)
+    ben.receive_all(ana)
+    ana.wall_clock_error_s = 0
+    ana.wipe().synchronize_clocks(cho.wipe())
+    write_emergencies(ana, "later")
+    exchange_cells(ana, cho)
+    ana.context.flush_deferred_records()
+    assert ana.restart().state.unacknowledged == {}
+    for _ in range(2):
+        exchange_cells(ana, ben)
+        assert ana.get_cell(ana, EMERGENCY).value.endswith("later")
+    assert ben.view_owner(ana).cells[EMERGENCY].copy.value.endswith("later")
+
+
 @pytest.mark.parametrize("boot_count", [1, 2, 5])
 @pytest.mark.parametrize("has_contact", [False, True])
 def test_call_of_a_backup_yields_to_the_clear_of_a_later_call(ana, ben, has_contact, boot_count):

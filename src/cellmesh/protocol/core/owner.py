@@ -232,7 +232,7 @@ class Owner:
             return
         self.has_lost_disk = True
         if own and (kind in self._boot_writes_us or self._may_follow(own, cell)):
-            if not self._awaits_receipt(kind, own, now_us):
+            if not self._awaits_receipt(cell, own, now_us):
                 own.is_contested |= kind in self._undated_kinds and own.value != cell.value
                 self._restamp_cell(kind, cell.stamp + 1)
         else:
@@ -425,9 +425,9 @@ class Owner:
         """Return whether `own` is a call that the disk of a heard clear has provably not ended.
 
         A clear travels with its disk's last end receipts, and its last three overwrite receipts.
-        A third disk may have ended a call that is of a backup, or that another node has held.
+        A third disk may have ended a call that is of a backup, which `_awaits_receipt` allows for.
         """
-        if own.is_restored or own.is_adopted or not own.is_pending:
+        if own.is_restored or own.is_adopted:
             return False
         store, address, call = self._store, self._address, unpack_call(own.value)
         if not (call and call.is_active and call.number) or is_known_ended(store, address, call):
@@ -436,9 +436,18 @@ class Owner:
         is_unreplaced = own.provisional_write is not None and has_all_receipts
         return is_unreplaced or not list_last_end_receipts(store, address)
 
-    def _awaits_receipt(self, kind: int, own: OwnCell, now_us: int) -> bool:
-        """Rows have no attachments, so a holder of a later row cell may lack the receipts."""
-        if kind not in ROW_KINDS or kind in self._boot_writes_us or not own.provisional_write:
+    def _awaits_receipt(self, cell: Cell, own: OwnCell, now_us: int) -> bool:
+        """Rows have no attachments, so a holder of a later row cell may lack the receipts.
+
+        Only the call log, which does not travel with a clear, shows whether a third disk has ended
+        a call that another node has held.
+        """
+        if (kind := cell.kind) in self._boot_writes_us:
+            return False
+        if kind == EMERGENCY:
+            if own.is_pending or is_urgent(cell) or not self._has_uncleared_call(own):
+                return False
+        elif kind not in ROW_KINDS or not own.provisional_write:
             return False
         return now_us < self._contested_us.setdefault(kind, now_us) + RECEIPT_TIMEOUT_US
 
