@@ -15,9 +15,9 @@ from pathlib import Path
 import pytest
 
 from cellmesh.client import RequestRefusedError, RosterClient
-from cellmesh.client.directory import DataDirectory
+from cellmesh.client.directory import AddedRadio, DataDirectory
 from cellmesh.live import backup, restore
-from cellmesh.live.mesh_directory import MAX_PATH_SIZE_BYTES
+from cellmesh.live.mesh_directory import MAX_PATH_SIZE_BYTES, store_added_radios
 from tests.live.test_backup_commands import read_tree, run_command
 from tests.live.test_resumed_scenario import create_long_path
 from tests.live.test_roster import deliver_message, read_entries, wait_for_contact, wait_for_entry
@@ -108,6 +108,29 @@ def test_later_backup_is_restored_over_an_earlier_one(directory, tmp_path):
     for name in ("before.zip", "after.zip"):
         run_command(tmp_path / "standby", "restore", tmp_path / name)
     assert list_node_names(tmp_path / "standby") == list_node_names(directory)
+
+
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_backup_is_refused_if_another_radio_has_had_an_added_radios_address(
+    directory, tmp_path, is_retired
+):
+    standby = DataDirectory(tmp_path / "standby")
+    run_command(standby.path, "restore", tmp_path / "before.zip")
+    radio = AddedRadio("eve", "handheld", 39.37, -121.02, ("#all",))
+    store_added_radios(standby, standby.read_manifest().add_radio(radio))
+    for _ in range(2 * is_retired):
+        run_command(standby.path, "restore", tmp_path / "before.zip")
+    expected_tree = read_tree(standby.path)
+    expected_error = "has 'dev' at address=4, which this directory gave to 'eve'"
+    run_command(standby.path, "restore", tmp_path / "after.zip", expected_error=expected_error)
+    assert read_tree(standby.path) == expected_tree
+
+
+def test_removed_radio_returns_with_a_backup_that_has_it(directory, tmp_path):
+    expected_names = list_node_names(directory)
+    for name in ("before.zip", "after.zip"):
+        run_command(directory, "restore", tmp_path / name)
+    assert list_node_names(directory) == expected_names
 
 
 def test_restored_launcher_gives_out_no_address_that_the_roster_has(directory, tmp_path):

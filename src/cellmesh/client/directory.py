@@ -25,6 +25,7 @@ class AddedRadio(msgspec.Struct, frozen=True, omit_defaults=True):
     longitude: float
     channels: tuple[str, ...]
     is_retired: bool = False  # A restore has removed the radio. No other gets its address.
+    former_name: str = ""  # Of a retired radio, if it has run in this directory.
 
 
 class Manifest(msgspec.Struct, frozen=True):

@@ -2,7 +2,7 @@
 
 import contextlib
 from collections.abc import Iterable
-from itertools import chain
+from itertools import chain, zip_longest
 
 import msgspec
 
@@ -90,10 +90,25 @@ def restore_administrator_file(
 
 
 def retire_later_radios(restored: Manifest, current: Manifest) -> Manifest:
-    """Return `restored` with the addresses that only `current` has given out, as retired ones."""
-    for radio in current.added_radios[len(restored.added_radios) :]:
-        restored = restored.add_radio(msgspec.structs.replace(radio, is_retired=True))
-    return restored
+    """Return `restored` with the addresses that only `current` has given out, as retired ones.
+
+    Raise `InputError` if they gave one address to different radios: the cell mirror, the
+    revocations and the gateways' records of one would apply to the other.
+    """
+    manifest = msgspec.structs.replace(
+        restored, node_names=restored.node_names[: restored.scenario_node_count], added_radios=()
+    )
+    for radio, present in zip_longest(restored.added_radios, current.added_radios):
+        name = present and (present.former_name if present.is_retired else present.name)
+        if radio and not radio.is_retired and name and name != radio.name:
+            raise InputError(
+                f"the backup has {radio.name!r} at address={len(manifest.node_names)}, which this "
+                f"directory gave to {name!r}; restore it to a new directory"
+            )
+        if radio is None or (radio.is_retired and name):
+            radio = msgspec.structs.replace(radio or present, is_retired=True, former_name=name)
+        manifest = manifest.add_radio(radio)
+    return manifest
 
 
 def _read_optional_file(directory: DataDirectory) -> AdministratorFile | None:
