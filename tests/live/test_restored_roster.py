@@ -18,6 +18,7 @@ from cellmesh.client import RequestRefusedError, RosterClient
 from cellmesh.client.directory import AddedRadio, DataDirectory
 from cellmesh.live import backup, restore
 from cellmesh.live.mesh_directory import MAX_PATH_SIZE_BYTES, store_added_radios
+from cellmesh.storage.files import write_private_file
 from tests.live.test_backup_commands import read_tree, run_command
 from tests.live.test_resumed_scenario import create_long_path
 from tests.live.test_roster import deliver_message, read_entries, wait_for_contact, wait_for_entry
@@ -235,6 +236,20 @@ def test_gateway_log_is_replaced_if_it_is_older_or_damaged(directory, tmp_path):
     (directory / "gateways" / "log.sqlite").write_bytes(b"damaged" * 1000)
     run_command(directory, "restore", tmp_path / "monday")
     assert read_log_rows(directory) == ["monday"]
+
+
+def test_running_gateway_appends_to_the_log_of_a_lost_directory(directory, tmp_path, monkeypatch):
+    def write_file_and_log(path, contents):
+        write_private_file(path, contents)
+        if path.name == "mesh.json":  # A gateway's retry succeeds from here on.
+            add_log_row(directory, "buffered")
+
+    add_log_row(directory, "monday")
+    run_command(directory, "backup", tmp_path / "backup")
+    shutil.rmtree(directory)
+    monkeypatch.setattr(restore, "write_private_file", write_file_and_log)
+    run_command(directory, "restore", tmp_path / "backup")
+    assert read_log_rows(directory) == ["monday", "buffered"]
 
 
 def test_gateway_log_is_not_held_in_memory(directory, tmp_path, monkeypatch):

@@ -144,11 +144,12 @@ def _run_restore(
         write_private_file(marker_path, b"")
         signed = restore_administrator_file(directory, staging, versions | restored_versions)
         versions = keep_revocations(directory, staging, signed)
-        _replace_manifest(directory, staging, replaced, plan)
-        _replace_mesh(directory, staging, replaced, addresses)
+        # First, because a running gateway creates its missing files once the manifest exists.
         result.later_gateway_names = restore_gateway_files(
             directory, staging, replaced, result.created_at
         )
+        _replace_manifest(directory, staging, replaced, plan)
+        _replace_mesh(directory, staging, replaced, addresses)
         sync_path(directory.path)
         marker_path.unlink()
         sync_path(directory.path)
