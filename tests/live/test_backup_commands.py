@@ -169,6 +169,62 @@ def test_restored_mesh_keeps_the_later_own_cells_and_the_lead_of_its_clock(live_
     wait_until(lambda: read_cells(live_mesh, "ben") == expected)
 
 
+def write_cells_around_backup(mesh, path):
+    """Stop `mesh`, and return the cells that the backup at `path` lacks."""
+    write_cells(mesh, "all clear", 39.37)
+    run_command(mesh.data_directory, "backup", path)
+    later = write_cells(mesh, "need help", 39.38)
+    mesh.stop()
+    return later
+
+
+@pytest.mark.parametrize("target", ["new", "older", "later"])
+def test_backup_of_a_restored_mesh_has_the_later_own_cells(live_mesh, tmp_path, target):
+    directory, path = live_mesh.data_directory, live_mesh.data_directory / "nodes" / "1.cell-mirror"
+    write_cells(live_mesh, "on standby", 39.36)
+    older_contents = path.read_bytes()
+    expected = write_cells_around_backup(live_mesh, tmp_path / "first")
+    run_command(directory, "restore", tmp_path / "first")
+    run_command(directory, "backup", tmp_path / "second")
+    if target == "new":
+        shutil.rmtree(directory)
+    elif target == "older":
+        path.write_bytes(older_contents)
+    else:
+        live_mesh.start()
+        expected = write_cells(live_mesh, "rescued", 39.39)
+        live_mesh.stop()
+    run_command(directory, "restore", tmp_path / "second")
+    live_mesh.start()
+    assert read_cells(live_mesh) == expected
+
+
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_restore_keeps_the_later_own_cells_without_a_valid_mirror(live_mesh, tmp_path, is_missing):
+    expected = write_cells_around_backup(live_mesh, tmp_path / "backup")
+    path = live_mesh.data_directory / "nodes" / "1.cell-mirror"
+    path.write_bytes(path.read_bytes()[:50])
+    if is_missing:  # As after a full disk.
+        path.unlink()
+    run_command(live_mesh.data_directory, "restore", tmp_path / "backup")
+    live_mesh.start()
+    assert read_cells(live_mesh) == expected
+
+
+def test_restore_takes_no_cell_of_another_nodes_database(live_mesh, tmp_path):
+    with live_mesh.connect("ben") as ben:
+        run_command(live_mesh.data_directory, "backup", tmp_path / "backup")
+        ben.set_status("written by ben")
+    live_mesh.stop()
+    nodes_directory = live_mesh.data_directory / "nodes"
+    shutil.rmtree(nodes_directory / "1")
+    (nodes_directory / "1.cell-mirror").unlink(missing_ok=True)
+    shutil.copytree(nodes_directory / "2", nodes_directory / "1")
+    run_command(live_mesh.data_directory, "restore", tmp_path / "backup")
+    live_mesh.start()
+    assert read_cells(live_mesh)[0] is None
+
+
 def test_scripted_message_that_is_sent_during_the_backup_is_not_sent_again(tmp_path):
     messages = "time_s,sender,recipient,text\n5,ana,ben,first\n"
     with LiveMesh(tmp_path, write_test_scenario(tmp_path / "scenario", messages=messages)) as mesh:

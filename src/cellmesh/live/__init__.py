@@ -20,7 +20,7 @@ Files of a data directory, besides those of docs/live-mesh.md:
 - `nodes/ADDRESS/`: The node's database, its log, their `commit-count`, a second copy of the data
   in `recovery-log`, and in `identity.json` whose they are. They belong together.
 - `nodes/ADDRESS.cell-mirror`: The node's own newest cells, and which of them a client has set,
-  which a restored database takes at its boot.
+  which a restored database takes at its boot. Until then, a backup includes it.
 - `nodes/ADDRESS.inbox-checkpoint`: The newest cursor and keyed message that the node has shown, by
   which it notices a restore.
 - `nodes/ADDRESS.inbox-watermark`: Only in an upgraded mesh: the node's `inbox_id` and cursors

@@ -13,6 +13,7 @@ from cellmesh.client.administrator_file import ADMINISTRATOR_NAME
 from cellmesh.client.directory import DataDirectory, Manifest
 from cellmesh.errors import InputError
 from cellmesh.live.backup_archive import BackupHeader, Member, write_archive
+from cellmesh.live.cell_mirror import get_cell_mirror_path
 from cellmesh.live.early_starts import EARLY_STARTS_NAME
 from cellmesh.live.kept_revocations import REVOCATIONS_NAME
 from cellmesh.live.legacy_watermark import get_watermark_path
@@ -24,6 +25,7 @@ from cellmesh.live.mesh_directory import (
     verify_restore_complete,
 )
 from cellmesh.live.modem.radio_directory import read_radio
+from cellmesh.live.node_store import is_marked_restored
 from cellmesh.live.pending_items import PENDING_ITEMS_NAME
 from cellmesh.live.store_identity import IDENTITY_NAME
 from cellmesh.live.wall_clock import LEAD_NAME
@@ -72,6 +74,8 @@ def create_backup(directory: DataDirectory, path: Path, node_names: Sequence[str
             yield from _read_store(
                 directory, store_directory, name, _request_database(directory, name)
             )
+            if is_marked_restored(store_directory):
+                yield from _read_files(directory, [get_cell_mirror_path(store_directory)])
             if not node_names:  # For the scenario's `restore` events.
                 yield from _read_store(directory, get_snapshot_directory(store_directory), name)
 

@@ -46,17 +46,37 @@ class _MirrorFile(msgspec.Struct, frozen=True):
     format_version: int = FORMAT_VERSION
 
 
-def _get_path(store_directory: Path) -> Path:
+def get_cell_mirror_path(store_directory: Path) -> Path:
     return store_directory.with_name(f"{store_directory.name}.cell-mirror")
 
 
 def remove_cell_mirror(store_directory: Path) -> None:
-    _get_path(store_directory).unlink(missing_ok=True)
+    get_cell_mirror_path(store_directory).unlink(missing_ok=True)
 
 
 def read_mirrored_database_id(store_directory: Path) -> str:
     """Return "" without a valid file."""
     return CellMirror(store_directory, "", {})._read_file()[0]
+
+
+def has_cell_mirror(store_directory: Path) -> bool:
+    """Return False for a damaged file too."""
+    return bool(CellMirror(store_directory, "", {})._read_file()[1])
+
+
+def merge_cell_mirror(source_directory: Path, store_directory: Path) -> None:
+    """Give the mirror of `store_directory` the later writes of that of `source_directory`."""
+    database_id, records = CellMirror(source_directory, "", {})._read_file()
+    if records:
+        manual_cells = _read_strings(records, _MANUAL_CELLS_KEY)
+        mirror = CellMirror(store_directory, database_id, records, manual_cells)
+        mirror._records |= mirror.recover_records(is_restored=True)
+        mirror._replaced_ids |= _read_strings(records, _REPLACED_IDS_KEY)
+        mirror.write_file()
+
+
+def _read_strings(records: Mapping[str, bytes], key: str) -> set[str]:
+    return msgspec.json.decode(records.get(key, b"[]"), type=set[str])
 
 
 def _compute_checksum(records: dict[str, bytes]) -> int:
@@ -91,7 +111,7 @@ class CellMirror:
         stored_records: Mapping[str, bytes],
         manual_cells: Set[str] = frozenset(),
     ) -> None:
-        self._path = _get_path(store_directory)
+        self._path = get_cell_mirror_path(store_directory)
         self._database_id = database_id
         self._records = {key: data for key, data in stored_records.items() if key in _MIRRORED_KEYS}
         self._is_database_new = not stored_records
@@ -106,7 +126,7 @@ class CellMirror:
     def recover_records(self, is_restored: bool = False) -> dict[str, bytes]:
         """Return the file's later writes, and update the attributes from the file."""
         file_id, records = self._read_file()
-        replaced_ids = msgspec.json.decode(records.get(_REPLACED_IDS_KEY, b"[]"), type=set[str])
+        replaced_ids = _read_strings(records, _REPLACED_IDS_KEY)
         is_replaced = self._database_id in replaced_ids
         is_related = is_replaced or file_id == self._database_id
         if is_related or self._is_database_new:
@@ -168,14 +188,18 @@ class CellMirror:
             return
         self.manual_cells = set(manual_cells)
         self._records = {key: data for key, data in {**self._records, **changes}.items() if data}
-        mirrored = self._records | {
-            _MANUAL_CELLS_KEY: msgspec.json.encode(sorted(manual_cells)),
-            _REPLACED_IDS_KEY: msgspec.json.encode(sorted(self._replaced_ids)),
-        }
-        mirror = _MirrorFile(self._database_id, mirrored, _compute_checksum(mirrored))
         try:
-            write_private_file(self._path, msgspec.json.encode(mirror))
+            self.write_file()
         except OSError as error:
             _logger.warning("Cannot write %s: %s", self._path, error.strerror)
             with contextlib.suppress(OSError):  # The next boot would take its manual cells.
                 self._path.unlink()
+
+    def write_file(self) -> None:
+        """Raises `OSError`."""
+        mirrored = self._records | {
+            _MANUAL_CELLS_KEY: msgspec.json.encode(sorted(self.manual_cells)),
+            _REPLACED_IDS_KEY: msgspec.json.encode(sorted(self._replaced_ids)),
+        }
+        mirror = _MirrorFile(self._database_id, mirrored, _compute_checksum(mirrored))
+        write_private_file(self._path, msgspec.json.encode(mirror))

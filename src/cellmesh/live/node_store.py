@@ -26,7 +26,7 @@ from cellmesh.protocol.core.node_state import RECORD_FORMAT_KEY, RECORD_FORMAT_V
 from cellmesh.protocol.core.outbox import RESTORED_KEY
 from cellmesh.protocol.effects import StoreRecord
 from cellmesh.protocol.provisioning import Provisioning
-from cellmesh.storage.conversion import convert_records
+from cellmesh.storage.conversion import LAST_FORMAT_OF_0_5, convert_records
 from cellmesh.storage.conversion.dropped_messages import SentText
 from cellmesh.storage.files import PRIVATE_FILE_MODE
 from cellmesh.storage.sqlite import SqliteStore
@@ -60,6 +60,25 @@ class _Settings(msgspec.Struct):
 def mark_restored(store_directory: Path) -> None:
     """Make the next boot change `inbox_id`."""
     (store_directory / RESTORED_MARKER_NAME).touch(PRIVATE_FILE_MODE)
+
+
+def is_marked_restored(store_directory: Path) -> bool:
+    """Until its next boot, such a store's later cells are only in its cell mirror."""
+    return (store_directory / RESTORED_MARKER_NAME).exists()
+
+
+def rebuild_cell_mirror(store_directory: Path, records: dict[str, bytes]) -> None:
+    """`records` are those of the closed store. Unconverted ones from before 0.5.0 give no file."""
+    version = msgspec.msgpack.decode(records.get(RECORD_FORMAT_KEY, b"\0"))
+    if LAST_FORMAT_OF_0_5 <= version <= RECORD_FORMAT_VERSION:
+        settings = _read_settings(records)
+        CellMirror(
+            store_directory, settings.database_id, records, settings.manual_cells
+        ).write_file()
+
+
+def _read_settings(records: dict[str, bytes]) -> _Settings:
+    return msgspec.json.decode(records.get(_SETTINGS_KEY, b"{}"), type=_Settings)
 
 
 def _is_unconfirmed_broadcast(message: SentMessage) -> bool:
@@ -115,7 +134,7 @@ class NodeStore(SqliteStore):
 
     def open(self, *, refuses_loss: bool = False) -> dict[str, bytes]:
         records = super().open(refuses_loss=refuses_loss)
-        self.settings = msgspec.json.decode(records.get(_SETTINGS_KEY, b"{}"), type=_Settings)
+        self.settings = _read_settings(records)
         self._verify_contents(self, records, self.settings.inbox_id)
         self._last_allocated_cursor = self.read_newest_cursor()
         is_new = not records

@@ -23,6 +23,7 @@ from cellmesh.live.backup import (
     resolve_addresses,
 )
 from cellmesh.live.backup_archive import BackupArchive
+from cellmesh.live.cell_mirror import has_cell_mirror, merge_cell_mirror
 from cellmesh.live.kept_revocations import collect_addresses, find_revocations
 from cellmesh.live.legacy_watermark import get_watermark_path
 from cellmesh.live.mesh_directory import (
@@ -35,7 +36,7 @@ from cellmesh.live.mesh_directory import (
     verify_restore_complete,
 )
 from cellmesh.live.node_lock import lock_for_restore, open_lock_file
-from cellmesh.live.node_store import mark_restored
+from cellmesh.live.node_store import is_marked_restored, mark_restored, rebuild_cell_mirror
 from cellmesh.live.restored_gateways import restore_gateway_files
 from cellmesh.live.restored_roster import (
     collect_revocations,
@@ -43,7 +44,9 @@ from cellmesh.live.restored_roster import (
     restore_administrator_file,
     retire_later_radios,
 )
+from cellmesh.live.store_identity import verify_identity
 from cellmesh.live.wall_clock import LEAD_NAME, read_lead_s
+from cellmesh.node.protocols import DEFAULT_PROTOCOL
 from cellmesh.protocol.core.records import Cell
 from cellmesh.storage.files import (
     PRIVATE_FILE_MODE,
@@ -138,6 +141,8 @@ def _run_restore(
         _verify_staged_mesh(archive, staging)
     versions = collect_revocations(directory, plan.manifest.mesh_id, addresses)
     versions = keep_revocations(directory, staging, versions)
+    for address in addresses:
+        _repair_cell_mirror(directory.get_store_directory(address), plan.manifest, address)
     replaced = _create_replaced_directory(directory)
     if is_whole_mesh:
         marker_path = directory.path / RESTORE_MARKER_NAME
@@ -245,6 +250,16 @@ def _verify_staged_mesh(archive: BackupArchive, staging: DataDirectory) -> None:
         raise InputError(f"{archive.path} holds a damaged file: {cause}") from error
 
 
+def _repair_cell_mirror(store_directory: Path, manifest: Manifest, address: int) -> None:
+    """Rebuild a damaged or missing mirror from the node's intact database, which it outlasts."""
+    if is_marked_restored(store_directory) or has_cell_mirror(store_directory):
+        return
+    with contextlib.suppress(StoreError), open_store_copy(store_directory) as copy:
+        verify_identity(store_directory, manifest, address)
+        if copy and manifest.protocol == DEFAULT_PROTOCOL:
+            rebuild_cell_mirror(store_directory, copy.records)
+
+
 def _create_replaced_directory(directory: DataDirectory) -> DataDirectory:
     for index in itertools.count(1):
         replaced = DataDirectory(directory.path / f"replaced-{index}")
@@ -275,6 +290,7 @@ def _replace_nodes(
             each.get_store_directory(address) for each in (directory, staging, replaced)
         )
         SqliteStore(target).replace_files(source, old)
+        merge_cell_mirror(source, target)
         _add_if_missing(get_watermark_path(source), get_watermark_path(target))
 
 

@@ -47,24 +47,11 @@ class StoreIdentity:
 
     def verify_directory(self) -> None:
         """Call before the database is opened. Raise `StoreError` if it is another node's."""
-        stored = self._read_identity()
-        if stored is None:
-            return
-        expected = self._identity
-        if (stored.address, stored.name) != (expected.address, expected.name):
-            raise StoreError(
-                f"{self._path.parent} is the database of node {stored.name!r} at "
-                f"address={stored.address}, not of {expected.name!r} at address={expected.address}"
-            )
-        if stored != expected:
-            raise StoreError(
-                f"{self._path.parent} is from another mesh, whose keys differ: it has "
-                f"mesh_id={stored.mesh_id}, not {expected.mesh_id}"
-            )
+        verify_identity(self._path.parent, self._manifest, self._identity.address)
 
     def claim_database(self, store: Store, records: dict[str, bytes], inbox_id: str) -> None:
         """Call before `records` change. Raise `StoreError` if they may be another node's."""
-        if self._read_identity():
+        if read_identity(self._path.parent):
             return
         self._verify_contents(store, records, inbox_id)
         try:
@@ -116,19 +103,37 @@ class StoreIdentity:
                 if _read_inbox_id(directory.with_name(str(address))) == inbox_id:
                     yield name
 
-    def _read_identity(self) -> _Identity | None:
-        """Return None for a new directory, or one of an earlier release."""
-        try:
-            contents = self._path.read_bytes()
-            return decode_versioned_json(self._path, contents, _Identity, FORMAT_VERSION)
-        except FileNotFoundError:
-            return None
-        except InputError as error:
-            raise StoreError(str(error)) from error
-        except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise StoreError(
-                f"cannot read {self._path}: {error}; delete it if the database is this node's"
-            ) from error
+
+def verify_identity(store_directory: Path, manifest: Manifest, address: int) -> None:
+    """Raise `StoreError` if `store_directory` names another node, or its identity is damaged."""
+    stored, name = read_identity(store_directory), manifest.node_names[address]
+    if stored is None:
+        return
+    if (stored.address, stored.name) != (address, name):
+        raise StoreError(
+            f"{store_directory} is the database of node {stored.name!r} at "
+            f"address={stored.address}, not of {name!r} at {address=}"
+        )
+    if stored.mesh_id != manifest.mesh_id:
+        raise StoreError(
+            f"{store_directory} is from another mesh, whose keys differ: it has "
+            f"mesh_id={stored.mesh_id}, not {manifest.mesh_id}"
+        )
+
+
+def read_identity(store_directory: Path) -> _Identity | None:
+    """Return None for a new directory, or one of an earlier release."""
+    path = store_directory / IDENTITY_NAME
+    try:
+        return decode_versioned_json(path, path.read_bytes(), _Identity, FORMAT_VERSION)
+    except FileNotFoundError:
+        return None
+    except InputError as error:
+        raise StoreError(str(error)) from error
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise StoreError(
+            f"cannot read {path}: {error}; delete it if the database is this node's"
+        ) from error
 
 
 def is_of_other_mesh(store_directory: Path, mesh_id: str) -> bool:
