@@ -56,6 +56,10 @@ def restore_command(path: Path, data_directory: Path, node_names: tuple[str, ...
         ("These radios stay revoked", result.revoked_names),
         ("These radios were added after the backup, and are removed", result.removed_names),
         ("These gateway files are later than the backup, and stay", result.later_gateway_names),
+        (
+            "These gateway files are damaged in the backup, and replace none",
+            result.damaged_gateway_names,
+        ),
     ):
         if names:
             click.echo(escape_text(f"{label}: {', '.join(names)}"))

@@ -8,13 +8,15 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
+
 from cellmesh.client import NodeClient, RequestRefusedError, UnavailableError
 from cellmesh.client.administrator_file import ADMINISTRATOR_NAME
 from cellmesh.client.directory import DataDirectory, Manifest
 from cellmesh.errors import InputError
 from cellmesh.live.backup_archive import BackupHeader, Member, write_archive
 from cellmesh.live.cell_mirror import get_cell_mirror_path
-from cellmesh.live.early_starts import EARLY_STARTS_NAME
+from cellmesh.live.early_starts import EARLY_STARTS_NAME, EarlyStarts
 from cellmesh.live.kept_revocations import REVOCATIONS_NAME
 from cellmesh.live.legacy_watermark import get_watermark_path
 from cellmesh.live.mesh_directory import (
@@ -26,9 +28,9 @@ from cellmesh.live.mesh_directory import (
 )
 from cellmesh.live.modem.radio_directory import read_radio
 from cellmesh.live.node_store import is_marked_restored
-from cellmesh.live.pending_items import PENDING_ITEMS_NAME
-from cellmesh.live.store_identity import IDENTITY_NAME
-from cellmesh.live.wall_clock import LEAD_NAME
+from cellmesh.live.pending_items import PENDING_ITEMS_NAME, PendingItems
+from cellmesh.live.store_identity import IDENTITY_NAME, verify_identity
+from cellmesh.live.wall_clock import LEAD_NAME, read_lead_s
 from cellmesh.storage.sqlite import (
     DATABASE_NAME,
     SqliteStore,
@@ -67,17 +69,14 @@ def create_backup(directory: DataDirectory, path: Path, node_names: Sequence[str
             yield from _read_files(directory, _list_mesh_paths(directory, manifest))
             yield from _export_gateway_logs(directory, path)
         for address in addresses:
-            name, store_directory = (
-                manifest.node_names[address],
-                directory.get_store_directory(address),
-            )
-            yield from _read_store(
-                directory, store_directory, name, _request_database(directory, name)
-            )
+            store_directory = directory.get_store_directory(address)
+            exported = _request_database(directory, manifest.node_names[address])
+            yield from _read_store(directory, store_directory, manifest, address, exported)
             if is_marked_restored(store_directory):
                 yield from _read_files(directory, [get_cell_mirror_path(store_directory)])
             if not node_names:  # For the scenario's `restore` events.
-                yield from _read_store(directory, get_snapshot_directory(store_directory), name)
+                snapshot_directory = get_snapshot_directory(store_directory)
+                yield from _read_store(directory, snapshot_directory, manifest, address)
 
     try:
         return write_archive(path, iterate_files(), addresses, not node_names)
@@ -105,12 +104,18 @@ def _list_mesh_paths(directory: DataDirectory, manifest: Manifest) -> list[Path]
     root = directory.path
     if manifest.share == 0 and not directory.radio_path.exists():
         verify_mesh_files(directory)
+        PendingItems(directory, 0)  # Each of these readers refuses a damaged file.
+        EarlyStarts(directory)
+    read_lead_s(directory)
+    state_paths = sorted(root.glob(f"{GATEWAYS_NAME}/*.json"))
+    for path in state_paths:
+        _verify_gateway_file(path, path)
     return [
         *(root / name for name in (*SCENARIO_STATE_NAMES, KEYS_NAME, LEAD_NAME)),
         *(root / name for name in (ADMINISTRATOR_NAME, REVOCATIONS_NAME)),
         directory.radio_path,
         *sorted(path for path in root.glob(f"{SCENARIO_NAME}/**/*") if path.is_file()),
-        *sorted(root.glob(f"{GATEWAYS_NAME}/*.json")),
+        *state_paths,
     ]
 
 
@@ -128,6 +133,7 @@ def _export_gateway_logs(directory: DataDirectory, backup_path: Path) -> Iterato
         with tempfile.NamedTemporaryFile(suffix=".tmp", dir=backup_path.parent) as copy:
             if path.stat().st_size:
                 _copy_gateway_log(path, Path(copy.name))
+                _verify_gateway_file(path, Path(copy.name))
             yield path.relative_to(directory.path).as_posix(), Path(copy.name)
 
 
@@ -144,6 +150,11 @@ def _copy_gateway_log(path: Path, copy_path: Path) -> None:
         raise InputError(f"cannot back up {path} through {copy_path}: {error}") from error
 
 
+def _verify_gateway_file(path: Path, copy_path: Path) -> None:
+    if not is_gateway_file_intact(copy_path):
+        raise InputError(f"{path} is damaged; restore it or move it away; no backup was written")
+
+
 def _request_database(directory: DataDirectory, name: str) -> bytes | None:
     """A running node has an exclusive lock on its database, and so exports it itself."""
     try:
@@ -154,9 +165,15 @@ def _request_database(directory: DataDirectory, name: str) -> bytes | None:
 
 
 def _read_store(
-    directory: DataDirectory, store_directory: Path, name: str, exported: bytes | None = None
+    directory: DataDirectory,
+    store_directory: Path,
+    manifest: Manifest,
+    address: int,
+    exported: bytes | None = None,
 ) -> Iterator[Member]:
+    name = manifest.node_names[address]
     try:
+        verify_identity(store_directory, manifest, address)
         with open_store_copy(store_directory, exported) as copy:
             contents = copy.store.export_database() if copy else None
     except StoreError as error:
@@ -185,3 +202,17 @@ def open_store_copy(
         store = SqliteStore(copy_directory, use_fsync=False, use_recovery_log=True)
         with contextlib.closing(store):
             yield StoreCopy(store, store.open(refuses_loss=True))
+
+
+def is_gateway_file_intact(path: Path) -> bool:
+    try:
+        if path.suffix == ".json":
+            msgspec.json.decode(path.read_bytes())
+            return True
+        with contextlib.closing(sqlite3.connect(path)) as database:
+            (result,) = database.execute("PRAGMA quick_check(1)").fetchone()
+        return result == "ok" and path.stat().st_size > 0
+    except sqlite3.OperationalError as error:  # A running gateway may have locked it.
+        return not error.sqlite_errorname.startswith("SQLITE_IOERR")
+    except (OSError, sqlite3.DatabaseError, msgspec.DecodeError, UnicodeDecodeError):
+        return False

@@ -68,9 +68,7 @@ class StoredMesh:
 
     @property
     def administrator_key(self) -> bytes:
-        nodes, addresses = self.keys.nodes, range(self.manifest.scenario_node_count)
-        private_keys = (nodes[address].private_key for address in addresses)
-        return derive_administrator_key(self.keys.network.key, private_keys)
+        return _derive_mesh_administrator_key(self.manifest, self.keys)
 
     def add_radio(self, radio: AddedRadio) -> "StoredMesh":
         """Return the mesh with `radio` at the next address. Nothing is written."""
@@ -243,7 +241,7 @@ def load_mesh(directory: DataDirectory, request: MeshRequest) -> StoredMesh:
     names, added_radios = manifest.node_names[: manifest.scenario_node_count], manifest.added_radios
     options = {**manifest.options, **request.options}
     manifest = msgspec.structs.replace(manifest, options=options, node_names=names, added_radios=())
-    keys = _read_keys(directory.path / KEYS_NAME)
+    keys = _read_keys(directory.path / KEYS_NAME, manifest)
     refuse_edited_values(directory.path / SCENARIO_NAME, scenario, keys)
     if source is None:
         log_notices(scenario)
@@ -268,14 +266,10 @@ def load_mesh(directory: DataDirectory, request: MeshRequest) -> StoredMesh:
 
 def verify_mesh_files(directory: DataDirectory) -> None:
     """Raise `InputError` for a damaged file without which the launcher cannot resume."""
-    manifest, keys_path = directory.read_manifest(), directory.path / KEYS_NAME
+    manifest = directory.read_manifest()
     TimeCheckpoint(directory).read_time_us()
     _load_stored_scenario(directory, manifest)
-    keys = _read_keys(keys_path)
-    for address in range(manifest.scenario_node_count):
-        node = keys.nodes.get(address)
-        if node is None or not node.has_key_pair():
-            raise InputError(f"{keys_path} has no valid keys of {manifest.node_names[address]!r}")
+    _read_keys(directory.path / KEYS_NAME, manifest)
 
 
 def _load_stored_scenario(directory: DataDirectory, manifest: Manifest) -> Scenario:
@@ -304,11 +298,27 @@ def _is_same_scenario(stored: Scenario, requested: Scenario) -> bool:
     return requested == stored
 
 
-def _read_keys(path: Path) -> MeshKeys:
+def _read_keys(path: Path, manifest: Manifest) -> MeshKeys:
+    """The administrator's public key is a checksum of the network key. 0.3.0 did not store it."""
     try:
-        return msgspec.json.decode(path.read_bytes(), type=MeshKeys)
+        keys = msgspec.json.decode(path.read_bytes(), type=MeshKeys)
     except (OSError, msgspec.DecodeError) as error:
         raise InputError(f"cannot read {path}: {error}") from error
+    for address in range(manifest.scenario_node_count):
+        node = keys.nodes.get(address)
+        if node is None or not node.has_key_pair():
+            raise InputError(f"{path} has no valid keys of {manifest.node_names[address]!r}")
+    public_key = derive_public_key(_derive_mesh_administrator_key(manifest, keys))
+    if keys.network.administrator_public_key not in (b"", public_key):
+        raise InputError(
+            f"{path} is damaged: its network key does not match its administrator_public_key"
+        )
+    return keys
+
+
+def _derive_mesh_administrator_key(manifest: Manifest, keys: MeshKeys) -> bytes:
+    private_keys = (keys.nodes[each].private_key for each in range(manifest.scenario_node_count))
+    return derive_administrator_key(keys.network.key, private_keys)
 
 
 def _validate_options(mesh: StoredMesh) -> StoredMesh:

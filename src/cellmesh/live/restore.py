@@ -6,6 +6,7 @@ the revocations.
 
 import contextlib
 import itertools
+import math
 import os
 import shutil
 from collections.abc import Sequence
@@ -75,6 +76,7 @@ class RestoreResult:
     revoked_names: Sequence[str] = ()  # They stay revoked, although the backup has them as members.
     removed_names: Sequence[str] = ()  # Of the radios that were added after the backup.
     later_gateway_names: Sequence[str] = ()  # Of the files that stay in place of the backup's.
+    damaged_gateway_names: Sequence[str] = ()  # Of the backup's files. They replace none.
 
 
 class _RestorePlan(NamedTuple):
@@ -150,7 +152,7 @@ def _run_restore(
         signed = restore_administrator_file(directory, staging, versions | restored_versions)
         versions = keep_revocations(directory, staging, signed)
         # First, because a running gateway creates its missing files once the manifest exists.
-        result.later_gateway_names = restore_gateway_files(
+        result.later_gateway_names, result.damaged_gateway_names = restore_gateway_files(
             directory, staging, replaced, result.created_at
         )
         _replace_manifest(directory, staging, replaced, plan)
@@ -310,11 +312,8 @@ def _replace_mesh(
     directory: DataDirectory, staging: DataDirectory, replaced: DataDirectory, addresses: list[int]
 ) -> None:
     names = [KEYS_NAME, directory.radio_path.name, SCENARIO_NAME, *SCENARIO_STATE_NAMES]
-    try:
-        has_later_lead = read_lead_s(directory) >= read_lead_s(staging)
-    except InputError:
-        has_later_lead = False
-    if not has_later_lead:  # The nodes' wall clock must not go back.
+    # The nodes' wall clock must not go back.
+    if _read_intact_lead_s(directory) < _read_intact_lead_s(staging):
         names.append(LEAD_NAME)
     _replace_nodes(directory, staging, replaced, addresses)
     for address in addresses:
@@ -328,6 +327,13 @@ def _replace_mesh(
         for origin, destination in (directory, replaced), (staging, directory):
             if os.path.lexists(origin.path / name):
                 (origin.path / name).rename(destination.path / name)
+
+
+def _read_intact_lead_s(directory: DataDirectory) -> float:
+    try:
+        return read_lead_s(directory)
+    except InputError:
+        return -math.inf
 
 
 def _add_if_missing(source: Path, target: Path) -> None:

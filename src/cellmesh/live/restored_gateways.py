@@ -3,16 +3,12 @@
 Their records outlast a restore of their node, so a file stays unless the backup's has more.
 """
 
-import contextlib
 import fcntl
 import os
-import sqlite3
 from pathlib import Path
 
-import msgspec
-
 from cellmesh.client.directory import DataDirectory
-from cellmesh.live.backup import GATEWAYS_NAME
+from cellmesh.live.backup import GATEWAYS_NAME, is_gateway_file_intact
 from cellmesh.storage.files import create_private_directory, sync_path
 
 _SQLITE_LOG_SUFFIXES = ("-journal", "-wal", "-shm")
@@ -20,15 +16,22 @@ _SQLITE_LOG_SUFFIXES = ("-journal", "-wal", "-shm")
 
 def restore_gateway_files(
     directory: DataDirectory, staging: DataDirectory, replaced: DataDirectory, created_at: float
-) -> list[str]:
-    """Replace the missing, damaged and older files. Return the names of the later ones."""
-    later_names, created_ns = [], round(created_at * 1e6) * 1000
+) -> tuple[list[str], list[str]]:
+    """Replace the missing, damaged and older files.
+
+    Return the names of the later ones, and of those that an earlier release backed up damaged.
+    """
+    later_names, damaged_names, created_ns = [], [], round(created_at * 1e6) * 1000
     for source in sorted(staging.path.glob(f"{GATEWAYS_NAME}/*")):
         target = directory.path / GATEWAYS_NAME / source.name
         paths = [target.with_name(target.name + each) for each in (*_SQLITE_LOG_SUFFIXES, "")]
-        if target.exists():
+        if source.stat().st_size and not is_gateway_file_intact(source):
+            damaged_names.append(source.name)
+            if target.exists():
+                continue
+        elif target.exists():
             modified_ns = max(each.stat().st_mtime_ns for each in paths if each.exists())
-            if _is_locked(target) or (modified_ns >= created_ns and _is_intact(target)):
+            if _is_locked(target) or (modified_ns >= created_ns and is_gateway_file_intact(target)):
                 later_names += [target.name] * (modified_ns > created_ns)
                 continue
         for path in filter(Path.exists, paths):
@@ -38,7 +41,7 @@ def restore_gateway_files(
         os.utime(source, ns=(created_ns, created_ns))  # So that a later backup replaces it.
         source.rename(target)
         sync_path(target.parent)
-    return later_names
+    return later_names, damaged_names
 
 
 def _is_locked(path: Path) -> bool:
@@ -51,17 +54,3 @@ def _is_locked(path: Path) -> bool:
     except BlockingIOError:
         return True
     return False
-
-
-def _is_intact(path: Path) -> bool:
-    try:
-        if path.suffix == ".json":
-            msgspec.json.decode(path.read_bytes())
-            return True
-        with contextlib.closing(sqlite3.connect(path)) as database:
-            (result,) = database.execute("PRAGMA quick_check(1)").fetchone()
-        return result == "ok" and path.stat().st_size > 0
-    except sqlite3.OperationalError:  # A running gateway has locked it.
-        return True
-    except (sqlite3.DatabaseError, msgspec.DecodeError, UnicodeDecodeError):
-        return False

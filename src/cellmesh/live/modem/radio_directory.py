@@ -110,6 +110,9 @@ def read_radio(directory: DataDirectory) -> ProvisionedRadio:
         ) from error
     except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InputError(f"cannot read {path}: {error}") from error
+    node = radio.keys.nodes.get(radio.address)
+    if node is None or not node.has_key_pair():
+        raise InputError(f"{path} has no valid keys of address={radio.address}")
     # The timing is this release's, as in a resumed mesh.
     network = replace(radio.keys.network, radio=create_radio_settings(radio.radio))
     return msgspec.structs.replace(radio, keys=msgspec.structs.replace(radio.keys, network=network))

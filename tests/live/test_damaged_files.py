@@ -1,0 +1,98 @@
+"""One damaged file in a data directory or a backup, on a mesh that release 0.5.0 wrote."""
+
+import base64
+import json
+import zipfile
+
+import pytest
+
+from cellmesh.client.directory import DataDirectory
+from cellmesh.errors import InputError
+from cellmesh.live.mesh_directory import MeshRequest, load_mesh
+from cellmesh.live.wall_clock import read_lead_s
+from tests.live.test_backup_commands import run_command
+from tests.live.test_restored_roster import add_log_row, directory, read_log_rows
+from tests.support.live_mesh import write_test_scenario
+
+__all__ = ["directory"]
+
+PAGE_SIZE_BYTES = 4096
+
+
+def flip_key_bit(path, *field_names):
+    contents = parent = json.loads(path.read_text())
+    for name in field_names[:-1]:
+        parent = parent[name]
+    key = bytearray(base64.b64decode(parent[field_names[-1]]))
+    key[1] ^= 1
+    parent[field_names[-1]] = base64.b64encode(key).decode()
+    path.write_text(json.dumps(contents))
+
+
+def erase_later_pages(contents):
+    """The schema stays readable."""
+    return contents[:PAGE_SIZE_BYTES].ljust(len(contents), b"\0")
+
+
+def write_damaged_backup(directory, path, damaged_name, damage_contents):
+    """As a release that did not verify the file."""
+    run_command(directory, "backup", path.with_name("intact"))
+    with zipfile.ZipFile(path.with_name("intact")) as source, zipfile.ZipFile(path, "w") as archive:
+        for name in source.namelist():
+            contents = source.read(name)
+            archive.writestr(name, damage_contents(contents) if name == damaged_name else contents)
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "wall-clock-lead",
+        "pending-items.json",
+        "early-starts.json",
+        "nodes/1/identity.json",
+        "gateways/page-messages-1.json",
+    ],
+)
+def test_backup_refuses_a_damaged_file(directory, tmp_path, name):
+    (directory / name).parent.mkdir(exist_ok=True)
+    (directory / name).write_bytes(b'{"format_ver\0\0')
+    run_command(directory, "backup", tmp_path / "backup", expected_error=name)
+    assert not (tmp_path / "backup").exists()
+
+
+def test_backup_refuses_a_damaged_gateway_log(directory, tmp_path):
+    add_log_row(directory, "monday")
+    path = directory / "gateways" / "log.sqlite"
+    path.write_bytes(erase_later_pages(path.read_bytes()))
+    run_command(directory, "backup", tmp_path / "backup", expected_error="log.sqlite is damaged")
+
+
+def test_damaged_network_key_is_neither_backed_up_nor_used(directory, tmp_path):
+    flip_key_bit(directory / "keys.json", "network", "key")
+    run_command(directory, "backup", tmp_path / "backup", expected_error="keys.json is damaged")
+    with pytest.raises(InputError, match="its network key does not match"):
+        load_mesh(DataDirectory(directory), MeshRequest(None, None, {}, None))
+
+
+def test_backup_refuses_a_radios_damaged_private_key(tmp_path):
+    scenario = write_test_scenario(tmp_path / "scenario")
+    (scenario / "scenario.toml").write_text("[radio]\npreamble_symbols = 16\n")
+    arguments = ("ana", "--scenario", scenario, "--output", tmp_path / "ana")
+    run_command(tmp_path / "mesh", "provision", *arguments)
+    flip_key_bit(tmp_path / "ana" / "radio.json", "keys", "nodes", "1", "private_key")
+    run_command(tmp_path / "ana", "backup", tmp_path / "backup", expected_error="no valid keys")
+
+
+def test_damaged_log_of_a_backup_replaces_no_intact_one(directory, tmp_path):
+    add_log_row(directory, "monday")
+    write_damaged_backup(directory, tmp_path / "backup", "gateways/log.sqlite", erase_later_pages)
+    output = run_command(directory, "restore", tmp_path / "backup")
+    assert read_log_rows(directory) == ["monday"]
+    assert "damaged in the backup, and replace none: log.sqlite" in output
+
+
+def test_damaged_lead_of_a_backup_replaces_no_intact_one(directory, tmp_path):
+    (directory / "wall-clock-lead").write_text("5000")
+    write_damaged_backup(directory, tmp_path / "backup", "wall-clock-lead", lambda _: b"{")
+    run_command(directory, "restore", tmp_path / "backup")
+    assert read_lead_s(DataDirectory(directory)) == 5000
