@@ -1,6 +1,7 @@
 """An inconsistent database is rebuilt from its recovery log."""
 
 import contextlib
+import errno
 import itertools
 import os
 import shutil
@@ -186,3 +187,40 @@ def test_truncated_commit_count_does_not_hide_a_truncated_log(tmp_path):
     store = SqliteStore(tmp_path / "copy", use_recovery_log=True)
     assert store.open() == {"key": b"confirmed"}
     store.close()
+
+
+def fail_reads(monkeypatch, path):
+    """Make each `open` of the file at `path`, but not of its replacement, give EIO."""
+
+    def open_or_fail(file, *arguments, **options):
+        if isinstance(file, Path) and file.exists() and file.stat().st_ino == inode:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return open_file(file, *arguments, **options)
+
+    inode, open_file = path.stat().st_ino, open
+    for name in ("io.open", "builtins.open"):
+        monkeypatch.setattr(name, open_or_fail)
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_unreadable_database_is_rebuilt(tmp_path, monkeypatch, is_copied):
+    history, _ = record_history(tmp_path / "store", 5, use_recovery_log=True)
+    write_files(directory := tmp_path / "node", history[5])
+    fail_reads(monkeypatch, directory / DATABASE_NAME)
+    if is_copied:
+        (directory := tmp_path / "copy").mkdir()
+        SqliteStore(tmp_path / "node").copy_files(directory)
+    with create_store(directory) as store:
+        records = store.open(refuses_loss=is_copied)
+        assert verify_commit(records, [each.event.text for each in store.read_inbox(0, 10)]) == 5
+
+
+def test_unreadable_database_stays_if_the_file_lacks_a_commit(tmp_path, monkeypatch):
+    history, _ = record_history(tmp_path / "store", 5, use_recovery_log=True)
+    files = history[5] | {RECOVERY_LOG_NAME: history[4][RECOVERY_LOG_NAME]}
+    write_files(directory := tmp_path / "node", files)
+    with monkeypatch.context() as patch, create_store(directory) as store:
+        fail_reads(patch, directory / DATABASE_NAME)
+        with pytest.raises(StoreError, match="Input/output error"):
+            store.open()
+    assert read_files(directory) == files

@@ -10,6 +10,7 @@ sets both aside. SQLite does not notice three kinds of damage, so the store chec
 """
 
 import contextlib
+import errno
 import itertools
 import logging
 import os
@@ -57,6 +58,7 @@ _DATA_DEFINITIONS = (  # In name order.
 _LOCK_ERROR_CODES = {sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED}
 # SQLITE_ERROR is the result of a damaged header or schema, such as a missing table.
 _CORRUPTION_ERROR_CODES = {sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR}
+_READ_ERROR_CODES = {sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_CORRUPTFS}
 _PRIMARY_ERROR_CODE_MASK = 0xFF
 
 _logger = logging.getLogger(__name__)
@@ -77,6 +79,10 @@ class _CorruptDatabaseError(StoreError):
         self.detail = detail
 
 
+class _UnreadableDatabaseError(_CorruptDatabaseError):
+    """A bad sector, or a fault that passes. So the database is replaced only without a loss."""
+
+
 class SqliteStore(Store):
     """A store in `directory`. Its snapshot and set-aside databases are siblings of `directory`.
 
@@ -85,7 +91,8 @@ class SqliteStore(Store):
     `StoreError` and leaves the database in place.
 
     With `use_recovery_log`, each commit also goes to a `RecoveryLog`, and a corrupt database is
-    rebuilt from that instead of being replaced by an empty one.
+    rebuilt from that instead of being replaced by an empty one. So is one with a read error, if
+    the log has every commit.
     `use_fsync=False` is for virtual time only, where a power loss is simulated by `close`.
     `speed` is stored with each new inbox entry.
     """
@@ -121,7 +128,8 @@ class SqliteStore(Store):
             try:
                 return self._load_records()
             except _CorruptDatabaseError as error:
-                self._replace_corrupt_database(error, refuses_loss)
+                is_unreadable = isinstance(error, _UnreadableDatabaseError)
+                self._replace_corrupt_database(error, refuses_loss or is_unreadable)
                 return self._load_records()
         except StoreError:
             self._disconnect()
@@ -193,8 +201,14 @@ class SqliteStore(Store):
             return False
         with self._translate_errors():
             for path in sorted(filter(Path.is_file, source.iterdir())):
-                with contextlib.suppress(FileNotFoundError):  # Another process may have it open.
+                try:
                     shutil.copyfile(path, destination / path.name)
+                except FileNotFoundError:  # Another process may have it open.
+                    continue
+                except OSError as error:
+                    if not (_is_read_error(error) and (source / RECOVERY_LOG_NAME).exists()):
+                        raise
+                    (destination / path.name).write_bytes(b"")  # `open` treats it as damaged.
         return True
 
     def replace_files(self, replacement_directory: Path, old_directory: Path) -> None:
@@ -497,9 +511,16 @@ class SqliteStore(Store):
                     f"{self._directory / DATABASE_NAME} is still locked by another process after "
                     f"lock_timeout_s={self._lock_timeout_s:g}; close it there, then start the node"
                 ) from error
+            if _is_read_error(error):
+                raise _UnreadableDatabaseError(f"{self._directory}: {error}") from error
             if code in _CORRUPTION_ERROR_CODES:
                 raise _CorruptDatabaseError(error) from error
             raise StoreError(f"{self._directory}: {error}") from error
+
+
+def _is_read_error(error: Exception) -> bool:
+    code = getattr(error, "sqlite_errorcode", None)
+    return code in _READ_ERROR_CODES or getattr(error, "errno", None) == errno.EIO
 
 
 def import_database(directory: Path, contents: bytes) -> None:
