@@ -10,8 +10,9 @@ from cellmesh.client.directory import DataDirectory
 from cellmesh.errors import InputError
 from cellmesh.live.mesh_directory import MeshRequest, load_mesh
 from cellmesh.live.wall_clock import read_lead_s
-from tests.live.test_backup_commands import run_command
-from tests.live.test_restored_roster import add_log_row, directory, read_log_rows
+from tests.live.test_backup import extract_release
+from tests.live.test_backup_commands import read_tree, run_command
+from tests.live.test_restored_roster import add_log_row, directory, list_node_names, read_log_rows
 from tests.support.live_mesh import write_test_scenario
 
 __all__ = ["directory"]
@@ -96,3 +97,38 @@ def test_damaged_lead_of_a_backup_replaces_no_intact_one(directory, tmp_path):
     write_damaged_backup(directory, tmp_path / "backup", "wall-clock-lead", lambda _: b"{")
     run_command(directory, "restore", tmp_path / "backup")
     assert read_lead_s(DataDirectory(directory)) == 5000
+
+
+@pytest.mark.parametrize("contents", [b'{"format_version":1,\0\0', b'{"mesh_id":"\xff"}', None])
+def test_restore_replaces_a_lost_manifest_and_retires_the_later_radio(
+    directory, tmp_path, contents
+):
+    (directory / "mesh.json").unlink()
+    if contents:
+        (directory / "mesh.json").write_bytes(contents)
+    assert "are removed: dev\n" in run_command(directory, "restore", tmp_path / "before.zip")
+    mesh = load_mesh(DataDirectory(directory), MeshRequest(None, None, {}, None))
+    assert mesh.manifest.node_names == ("ridge", "ana", "ben", "cho", "address-4")
+    assert not (directory / "nodes" / "4").exists()
+    assert read_tree(directory).get("replaced-1/mesh.json") == contents
+    (directory / "mesh.json").unlink()
+    run_command(directory, "restore", tmp_path / "after.zip")
+    assert list_node_names(directory)[-1] == "dev"
+
+
+@pytest.mark.parametrize(
+    ("release", "contents", "expected_error"),
+    [
+        ("f06650b", "{", "is from another mesh"),
+        ("dd29bf4", "{", "cannot read"),  # Its databases do not name their mesh.
+        ("f06650b", '{"format_version": 9}', "format_version=9"),
+    ],
+)
+def test_unreadable_manifest_admits_no_foreign_backup(
+    directory, tmp_path, release, contents, expected_error
+):
+    other_directory = extract_release(tmp_path / "other", release).parent
+    (other_directory / "mesh.json").write_text(contents)
+    expected_tree = read_tree(other_directory)
+    run_command(other_directory, "restore", tmp_path / "after.zip", expected_error=expected_error)
+    assert read_tree(other_directory) == expected_tree

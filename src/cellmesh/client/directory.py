@@ -73,6 +73,10 @@ class Manifest(msgspec.Struct, frozen=True):
             added_radios=(*self.added_radios, radio),
         )
 
+    def remove_added_radios(self) -> "Manifest":
+        names = self.node_names[: self.scenario_node_count]
+        return msgspec.structs.replace(self, node_names=names, added_radios=())
+
 
 class DataDirectory:
     def __init__(self, path: str | os.PathLike[str]) -> None:
@@ -98,7 +102,7 @@ class DataDirectory:
             raise InputError(
                 f"{self.path} holds no mesh; start `cellmesh up` on it and wait until it is up"
             ) from error
-        except (OSError, msgspec.DecodeError) as error:
+        except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
             raise InputError(f"cannot read {self.manifest_path}: {error}") from error
 
 

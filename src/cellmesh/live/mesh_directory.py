@@ -238,9 +238,8 @@ def load_mesh(directory: DataDirectory, request: MeshRequest) -> StoredMesh:
             f"{directory.path} holds a scenario that differs from {source}; "
             "omit the scenario to resume, or choose another --data-directory"
         )
-    names, added_radios = manifest.node_names[: manifest.scenario_node_count], manifest.added_radios
-    options = {**manifest.options, **request.options}
-    manifest = msgspec.structs.replace(manifest, options=options, node_names=names, added_radios=())
+    added_radios, options = manifest.added_radios, {**manifest.options, **request.options}
+    manifest = msgspec.structs.replace(manifest.remove_added_radios(), options=options)
     keys = _read_keys(directory.path / KEYS_NAME, manifest)
     refuse_edited_values(directory.path / SCENARIO_NAME, scenario, keys)
     if source is None:

@@ -38,6 +38,7 @@ from cellmesh.live.mesh_directory import (
 )
 from cellmesh.live.node_lock import lock_for_restore, open_lock_file
 from cellmesh.live.node_store import is_marked_restored, mark_restored, rebuild_cell_mirror
+from cellmesh.live.recovered_manifest import is_manifest_lost, recover_manifest
 from cellmesh.live.restored_gateways import restore_gateway_files
 from cellmesh.live.restored_roster import (
     collect_revocations,
@@ -115,9 +116,12 @@ def _plan_restore(
 ) -> _RestorePlan:
     manifest = decode_manifest(archive.path, archive.read_file(directory.manifest_path.name))
     addresses = archive.header.addresses
-    if is_whole_mesh and not directory.manifest_path.exists():
-        return _RestorePlan(addresses, manifest, None)
-    current = directory.read_manifest()
+    recovered = None
+    if is_whole_mesh and is_manifest_lost(directory):
+        recovered = recover_manifest(directory, archive, manifest)
+        if not (recovered or directory.manifest_path.exists()):
+            return _RestorePlan(addresses, manifest, None)
+    current = recovered or directory.read_manifest()
     _verify_same_mesh(directory, archive, manifest, current, is_whole_mesh)
     if not is_whole_mesh:
         addresses = _select_nodes(directory, archive, manifest, current, node_names)
@@ -299,12 +303,15 @@ def _replace_nodes(
 def _replace_manifest(
     directory: DataDirectory, staging: DataDirectory, replaced: DataDirectory, plan: _RestorePlan
 ) -> None:
-    if plan.manifest == plan.earlier_manifest:
+    if is_manifest_lost(directory):
+        if (staging.path / KEYS_NAME).exists():
+            write_private_file(directory.path / STALE_MANIFEST_MARKER_NAME, b"")
+        with contextlib.suppress(FileNotFoundError):
+            directory.manifest_path.rename(replaced.manifest_path)
+    elif plan.manifest == plan.earlier_manifest:
         return
-    if plan.earlier_manifest:
+    else:
         shutil.copyfile(directory.manifest_path, replaced.manifest_path)
-    elif (staging.path / KEYS_NAME).exists():
-        write_private_file(directory.path / STALE_MANIFEST_MARKER_NAME, b"")
     write_private_file(directory.manifest_path, msgspec.json.encode(plan.manifest))
 
 

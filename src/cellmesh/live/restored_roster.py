@@ -95,9 +95,7 @@ def retire_later_radios(restored: Manifest, current: Manifest) -> Manifest:
     Raise `InputError` if they gave one address to different radios: the cell mirror, the
     revocations and the gateways' records of one would apply to the other.
     """
-    manifest = msgspec.structs.replace(
-        restored, node_names=restored.node_names[: restored.scenario_node_count], added_radios=()
-    )
+    manifest = restored.remove_added_radios()
     for radio, present in zip_longest(restored.added_radios, current.added_radios):
         name = present and (present.former_name if present.is_retired else present.name)
         if radio and not radio.is_retired and name and name != radio.name:
