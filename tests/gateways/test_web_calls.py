@@ -1,5 +1,6 @@
 """The page alarms once for each call for help, and no slip of the hand hides one."""
 
+import random
 import re
 import shutil
 
@@ -7,11 +8,21 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
+from cellmesh.client import NodeClient
 from cellmesh.client.model import Cell, Position, Version
 from tests.support.browser import open_page
-from tests.support.gateways import get_json, open_node_page, run_gateway
+from tests.support.gateways import (
+    accept_dialog,
+    get_json,
+    open_node_page,
+    run_gateway,
+    send_page_message,
+)
 from tests.support.live_mesh import LiveMesh, wait_until
-from tests.support.stub_node import add_emergency, remove_cells
+from tests.support.scripted_servers import ScriptedTakServer
+from tests.support.servers import BridgeGateway
+from tests.support.stub_node import add_emergency, create_view, remove_cells
+from tests.support.tak_user import format_event
 
 VIEWPORTS = [{"width": w, "height": h} for w, h in ((1500, 900), (360, 640), (640, 320))]
 # Runs a click in the task that adds a row, so no timer of the page can precede it.
@@ -63,9 +74,7 @@ def test_repeated_call_and_call_that_ended_unseen_raise_alarms(browser, tmp_path
 @pytest.mark.parametrize("viewport", VIEWPORTS)
 def test_repeated_acknowledgement_dismisses_nothing(browser, stub_node, viewport):
     stub_node.set_view(remove_cells(add_emergency(stub_node.views[1], 1, "help"), "gone", 960))
-    questions = []
     with open_node_page(browser, stub_node.data_directory, "base", viewport=viewport) as page:
-        page.once("dialog", lambda dialog: (questions.append(dialog.message), dialog.dismiss()))
         acknowledge, dismiss = (
             page.get_by_role("button", name=n) for n in ("Acknowledge", "Dismiss")
         )
@@ -75,9 +84,11 @@ def test_repeated_acknowledgement_dismisses_nothing(browser, stub_node, viewport
         expect(dismiss).to_be_enabled()
         page.keyboard.press("Enter")
         page.mouse.click(*centre)
-        assert questions == []
+        assert page.get_by_role("dialog").count() == 0
         dismiss.click()
-        assert 'ana ("help")' in questions[0]
+        assert 'ana ("help")' in page.get_by_role("dialog").text_content()
+        page.keyboard.press("Enter")  # Cancel has the focus.
+        expect(page.get_by_role("dialog")).to_have_count(0)
         page.reload()
         expect(dismiss).to_be_visible()
 
@@ -119,8 +130,8 @@ def test_banner_follows_the_position_and_states_its_age(browser, stub_node):
 def test_own_call_shows_whether_another_radio_has_it(browser, tmp_path):
     with LiveMesh(tmp_path) as mesh, open_node_page(browser, mesh.data_directory, "ana") as page:
         mesh.run_drill("partition", "ana")
-        page.once("dialog", lambda dialog: dialog.accept("trapped"))
         page.get_by_role("button", name="SOS").click()
+        accept_dialog(page, "trapped")
         page.get_by_role("button", name="Acknowledge").click()
         details = page.locator("#alarm-list small")
         expect(details).to_contain_text("no other radio has it yet · siren silenced")
@@ -145,20 +156,15 @@ def test_clear_ends_only_the_call_that_the_page_showed(browser, tmp_path):
         mesh.connect("ana") as ana,
         open_node_page(browser, mesh.data_directory, "ana") as page,
     ):
-        messages = []
-
-        def answer_dialog(dialog):
-            if not messages:
-                ana.set_emergency("two trapped")
-            messages.append(dialog.message)
-            dialog.accept()
-
         ana.set_emergency("flat tyre")
-        page.on("dialog", answer_dialog)
+        page.get_by_role("button", name="Clear SOS").click()
+        ana.set_emergency("two trapped")
+        expect(page.locator("#alarm-list")).to_contain_text("two trapped")
+        assert '"flat tyre"' in page.get_by_role("dialog").text_content()
         with page.expect_response("**/api/emergency") as response:
-            page.get_by_role("button", name="Clear SOS").click()
+            accept_dialog(page)
         assert response.value.status == 400
-        assert '"flat tyre"' in messages[0]
+        expect(page.get_by_role("dialog")).to_contain_text("Refused")
         assert ana.get_node("ana").emergency.value.text == "two trapped"
 
 
@@ -232,8 +238,8 @@ def test_wiped_radio_clears_the_call_that_it_has_adopted(browser, tmp_path):
         expect(page.locator("#connection-banner")).to_be_hidden()
         with mesh.connect("ana") as ana:
             wait_until(lambda: ana.get_node("ana").calls)
-        page.once("dialog", lambda dialog: dialog.accept())
         page.get_by_role("button", name="Clear SOS").click()
+        accept_dialog(page)
         expect(page.locator("#alarm-list li")).to_have_text([re.compile("trapped.*since cleared")])
 
 
@@ -243,3 +249,42 @@ def test_node_that_lists_no_calls_is_not_shown_as_live(browser, stub_node):
         assert "earlier release" in page.locator("#connection-banner").text_content()
         stub_node.has_call_ids = True
         expect(page.locator("#connection-banner")).to_be_hidden()
+
+
+def test_urgent_message_of_another_client_of_the_same_node_raises_an_alarm(browser, stub_node):
+    alert = format_event("u-9-1-1", "b-a-o-tbl", "<emergency>Dana</emergency>", (39.5, -121.5))
+    with NodeClient(stub_node.data_directory, "base") as node:
+        node.send_message("#all", "before the gateway", urgent=True)
+        node.send_message("#all", "routine")
+    with (
+        open_node_page(browser, stub_node.data_directory, "base") as page,
+        ScriptedTakServer() as server,
+        BridgeGateway("tak", stub_node.data_directory, "base", server.url),
+    ):
+        page.get_by_label("Urgent").check()
+        send_page_message(page, "#all", "from the page")
+        wait_until(lambda: len(stub_node.sent_messages) == 3)
+        server.accept_connection()
+        server.send_events(alert)
+        wait_until(lambda: len(stub_node.sent_messages) == 4)
+        stub_node.deliver_message(1, "#all", "last", urgent=True)
+        wait_until(lambda: "last" in list_unacknowledged_texts(page))
+        expected_texts = ["before the gateway", stub_node.sent_messages[3].text, "last"]
+        assert list_unacknowledged_texts(page) == expected_texts
+        page.locator("#alarm-list li", has_text="Dana").get_by_text("Acknowledge").click()
+        wait_until(lambda: len(list_unacknowledged_texts(page)) == 2)
+    stub_node.set_message_state(3, "acknowledged")
+    with open_node_page(browser, stub_node.data_directory, "base") as page:
+        assert list_unacknowledged_texts(page) == ["before the gateway", "last"]
+
+
+def test_first_list_of_a_large_mesh_fits_the_timeout_of_a_slow_link(browser, stub_node):
+    """The page polls the alarms only once it has that list."""
+    draws = random.Random(1)
+    for address in range(4, 1000):
+        position = (39 + draws.randrange(10**5) / 10**5, -121 + draws.randrange(10**5) / 10**5)
+        stub_node.views.append(create_view(address, f"r{address}", position=position))
+    with open_node_page(browser, stub_node.data_directory, "base") as page:
+        response = page.wait_for_event("response", lambda each: each.url.endswith("/api/radios"))
+        assert len(response.json()["radios"]) == 1000
+        assert int(response.headers["content-length"]) * 8 / 128_000 < 10
