@@ -154,3 +154,17 @@ def test_gap_notice_spans_no_retained_message_that_a_joined_channel_has_brought(
     assert change_roster(cho, cho, channels=("#all", "#crew")) == ["#crew (late)"]
     entries = cho.deliver_records(*fillers, ana.send_message("#all", "next"))
     assert entries == ["gap 2-2" if has_first else "gap 0-2", "gap 4-4", "next"]
+
+
+def test_message_is_late_after_a_retained_one_of_a_joined_channel(ana, cho, change_roster):
+    earlier, retained = (ana.send_acknowledged_message(name, name) for name in ("#all", "#crew"))
+    cho.merge_records(fill_ring(ana, "ridge")[-1], retained)
+    assert change_roster(cho, cho, channels=("#all", "#crew")) == ["#crew (late)"]
+    assert cho.deliver_records(earlier) == ["#all (late)"]
+
+
+def test_gap_notices_follow_the_links_although_a_restore_has_raised_a_stamp(ben, dee, ridge):
+    """The reader has the bodies, and lacks the walk-in's key."""
+    first, second = (dee.send_message("ben", text) for text in "ab")
+    ben.merge_records(first._replace(stamp=second.stamp + 60_000), second)
+    assert ben.wait_with_relay(ridge, 2400) == ["gap 1-1", "gap 2-2"]

@@ -213,7 +213,15 @@ class Inbox:
         if blocked and not holes:  # Two holders have linked converted messages in a cycle.
             last = max((ring[link] for link in visited), key=_get_rank)
             holes.append(Hole(last, self._list_awaited_links(cursor, last)[0]))
-        return sorted(holes, key=lambda hole: (hole.message.rank, hole.link[1]))
+
+        def get_order(hole: Hole) -> tuple[Any, ...]:
+            """A raised stamp can rank a message above one that waits for it."""
+            is_waiting = hole.link == hole.message.link and self._list_awaited_links(
+                cursor, hole.message
+            )
+            return bool(is_waiting), hole.message.rank, hole.link[1]
+
+        return sorted(holes, key=get_order)
 
     def find_hole_start(self, hole: Hole) -> int:
         """Return the lowest number that may be missing just below `hole.link`."""
@@ -403,15 +411,22 @@ class Inbox:
         if text is not None and message.key not in self._delivered_ids:
             if self._store.get_created_us(message) >= self._delivered_us.get(message.owner, 0):
                 cursor.is_forked = False  # It was sent after all that the inbox has.
-            is_late = cursor.precedes_tip(message) and any(
-                each.stamp > message.stamp and each.key in self._delivered_ids
-                for each in self._store.rings[message.owner].values()
-            )
+            is_late = self._is_overtaken(cursor, message)
             has_delivery = message.owner in self._delivered_ids.senders
             is_order_unknown = not is_late and cursor.is_forked and has_delivery
             self._deliver_message(cursor, message, text, is_late, is_order_unknown, now_us)
         self._move_tip(cursor, message.link, message)
         return True
+
+    def _is_overtaken(self, cursor: Cursor, message: Message) -> bool:
+        """A later one has passed if it is converted, or was retained when its channel was joined."""
+        precedes_tip = cursor.precedes_tip(message)
+        return any(
+            each.key in self._delivered_ids
+            for each in self._store.list_messages(message.owner)
+            if (precedes_tip and each.stamp > message.stamp)
+            or (each.session_id == message.session_id and each.number > message.number)
+        )
 
     def _move_tip(self, cursor: Cursor, link: Link, message: Message) -> None:
         numbers = cursor.passed_numbers
