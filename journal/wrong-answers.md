@@ -237,7 +237,7 @@ Of 4,457 other seeds outside duty limits, on a commit that had most of them and 
 | Finding | Seeds before, of 4,441 | After | Of the latter |
 |---|---|---|---|
 | `false_history_reset`, `false_gap_notice`, `old_session_preferred`, `unacknowledged_message_evicted` | 2, 2, 2, 1 | 0 | |
-| `loss_without_gap_notice` | 14 | 3 | Two are stalls. 2002724 has five lost disks of one sender, and is not traced |
+| `loss_without_gap_notice` | 14 | 3 | Two are stalls. 2002724 has several lost disks of one sender, and is not traced |
 | `avoidable_gap_notice` | 10 | 5 | Slow holders, and a walk-in's key that took 21 minutes |
 | `message_reordered` | 6 | 3 | 2005266: [a joined channel](bug-joined-channel-misleads-inbox.md). 2002449: a reader gave up on an unreadable message before its predecessor, whose stamp a restore had raised. Holes now follow the links (`test_gap_notices_follow_the_links_although_a_restore_has_raised_a_stamp`) |
 | `acknowledged_write_lost`, `later_write_displaced` | 6, 3 | 4, 6 | No message any more. One call, [now fixed](bug-earlier-write-wins-after-lost-disk.md#a-clear-took-the-cell-of-a-later-call). The others are cells of a lost disk without a wall clock, on a mesh clock that led, or within 15 s |

@@ -419,7 +419,7 @@ class Inbox:
         return True
 
     def _is_overtaken(self, cursor: Cursor, message: Message) -> bool:
-        """A later one has passed if it is converted, or was retained when its channel was joined."""
+        """A later one can precede it if it is converted, or retained of a joined channel."""
         precedes_tip = cursor.precedes_tip(message)
         return any(
             each.key in self._delivered_ids
