@@ -22,6 +22,8 @@ That lets readers keep deleted places too, which the same tester needed: a new p
 If the place was the lost disk's only record, no node wrote `LOSS`, and it stayed on the readers' disks unlisted. A reader now publishes it at once if another place has replaced it and the owner has booted, or returned, since its write.
 That spreads one needless record when a reader has missed both a deletion and such a boot (`test_place_of_a_wiped_owner_does_not_replace_an_unseen_one` without a status).
 
+In seed 2000922 the owner had itself heard the deletion, and still moved the place that a stale reader reported. It now moves nothing below a version that it has heard (`test_owner_moves_no_place_whose_successor_it_has_heard`).
+
 **Still open.** Readers and the owner keep one replaced version for each cell.
 
 | Case | Test |

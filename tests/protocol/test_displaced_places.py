@@ -161,6 +161,17 @@ def test_deleted_place_stays_deleted_after_the_deletion_of_a_new_one(ana, ben, c
     check_limit([len(places)], 0, 1)
 
 
+@pytest.mark.parametrize("last_version", [SPRING, None])
+def test_owner_moves_no_place_whose_successor_it_has_heard(ana, ben, cho, last_version):
+    ana.write_status("on scene")
+    write_place(ana, 0, HAZARD, ben)
+    write_place(ana, 0, last_version, cho)
+    write_place(ana.wipe(), 0, HELISPOT)
+    ana.merge_records(cho.get_cell(ana, PLACE_KINDS[0]))
+    assert_places([HELISPOT], ana.restart(), ben)
+    assert_places([HELISPOT, *filter(None, [last_version])], ana, cho, ben)
+
+
 def test_deletion_of_a_place_that_never_left_erases_no_unseen_one(ana, ben):
     ana.write_status("on scene")
     write_place(ana, 0, HAZARD, ben)

@@ -229,6 +229,8 @@ class Owner:
         """Take a version of an own cell from another node. A higher one is from a lost disk."""
         kind, own = cell.kind, self._own.get(cell.kind)
         if not is_newer_cell(cell, self.get_cell(kind)):
+            if own and own.seen_stamp is not None and own.seen_stamp < cell.stamp - 1:
+                self._note_replaced_place(own, cell)
             return
         self.has_lost_disk = True
         if own and (kind in self._boot_writes_us or self._may_follow(own, cell)):
@@ -336,6 +338,12 @@ class Owner:
             (written_us[POSITION][address] + offset_us, written_us[TELEMETRY][address] + offset_us),
             self._compute_row_hash() if form is Form.FULL else 0,
         )
+
+    def _note_replaced_place(self, own: OwnCell, cell: Cell) -> None:
+        """A lost disk's version shows that no earlier one of its cell is to be moved."""
+        if own.sent_stamp is not None and cell.stamp < own.sent_stamp:
+            own.seen_stamp = cell.stamp - 1
+            self._context.store_record(f"{OWN_KEY_PREFIX}{cell.kind}", own)
 
     def _find_target_kind(self, source_kind: int, min_stamp: int, value: str) -> int | None:
         """An empty cell goes first: a reuse would raise a `seen_stamp` above unseen places."""
