@@ -168,7 +168,8 @@ class LimitedGossip(Gossip):
                 if is_held and store.get_created_us(record) > now_us - SWEEP_PERIOD_US:
                     is_author = record in own_records
                     is_echo = is_repeater and not (is_author and is_end(record))
-                    self._offers.note_call(record, is_author, is_echo, now_us)
+                    carrier = None if is_author else frame.origin.sender
+                    self._offers.note_call(record, carrier, is_echo, now_us)
             return
         for record in records:
             if record not in own_records and record not in pending:  # Only its author repeats it.

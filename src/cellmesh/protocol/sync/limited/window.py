@@ -1,5 +1,6 @@
 """The records in a limited node's windows. An echo may take minutes, so each has a retry timer."""
 
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import NamedTuple
 
@@ -14,7 +15,7 @@ from cellmesh.protocol.core.records import (
 )
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.limited.awaited import AwaitedRecords
-from cellmesh.protocol.sync.limited.queue import get_rank, is_relay_cell
+from cellmesh.protocol.sync.limited.queue import CALL_SEND_COUNT, get_rank, is_relay_cell
 from cellmesh.protocol.sync.offers import Offers
 from cellmesh.protocol.sync.relay import create_update
 from cellmesh.protocol.sync.window import Window
@@ -23,7 +24,7 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 MAX_RETRY_LAPS = 2  # Of the interval between turns.
 MAX_ATTEMPT_COUNT = 8  # The interval grows no further.
 MAX_JITTER = 1.5
-CALL_COPY_COUNT = 3  # So many overheard sends of a call replace a radio's own.
+CALL_CARRIER_COUNT = 3  # So many other nodes' sends of a call replace a radio's own.
 CALL_DELAY_ROUNDS = 2  # A repeater with airtime has echoed it by then.
 MAX_CALL_COUNT = 64
 
@@ -40,26 +41,37 @@ class _Attempt(NamedTuple):
     retry_us: int
 
 
+@dataclass
+class _Call:
+    carriers: set[int] = field(default_factory=set)
+    offer_count: int = 0
+    is_spread: bool = False
+
+
 class LimitedOffers(Offers):
     """An offer is sent once. The next filter that lacks its record renews it."""
 
     @cached_property
-    def _copy_counts(self) -> dict[Record, int]:
-        """Of the last calls: their sends by nodes other than the author."""
+    def _calls(self) -> dict[Record, _Call]:
         return {}
 
-    def note_call(self, record: Record, is_author: bool, is_echo: bool, now_us: int) -> None:
-        """Take a new call. Unless a repeater echoes it, no tree may reach all radios."""
-        counts = self._copy_counts
-        is_retry = record in counts and record.key not in self._records  # The own send counts.
-        count = counts.get(record, 0) + (CALL_COPY_COUNT if is_echo else is_retry or not is_author)
-        counts[record] = count
-        if count < CALL_COPY_COUNT and (is_author or not is_retry):
-            self._add_record(record, CALL_DELAY_ROUNDS * self._grid.round_us, now_us)
-        if count >= CALL_COPY_COUNT:
+    def note_call(self, record: Record, carrier: int | None, is_echo: bool, now_us: int) -> None:
+        """Take a send of a new call, by its author if `carrier` is None.
+
+        Unless a repeater echoes it, no tree may reach all radios.
+        """
+        call = self._calls.setdefault(record, _Call())
+        if carrier is not None:
+            call.carriers.add(carrier)
+        call.is_spread |= is_echo or len(call.carriers) >= CALL_CARRIER_COUNT
+        is_due = not call.offer_count or (carrier is None and call.offer_count < CALL_SEND_COUNT)
+        if call.is_spread:
             self.remove_record(record.key)
-        if len(counts) > MAX_CALL_COUNT:
-            del counts[next(iter(counts))]
+        elif is_due and record.key not in self._records:
+            call.offer_count += 1
+            self._add_record(record, CALL_DELAY_ROUNDS * self._grid.round_us, now_us)
+        if len(self._calls) > MAX_CALL_COUNT:
+            del self._calls[next(iter(self._calls))]
 
     def note_overheard_record(self, record: Record, is_relay: bool, now_us: int) -> None:
         """Its author repeats it, and any holder offers it to a filter that lacks it."""
@@ -74,7 +86,7 @@ class LimitedOffers(Offers):
             self.remove_record(record.key)
 
     def _is_carried(self, record: Record) -> bool:
-        return self._copy_counts.get(record, CALL_COPY_COUNT) < CALL_COPY_COUNT
+        return record in self._calls and not self._calls[record].is_spread
 
     def expire_records(self, now_us: int) -> None:
         """An offer may wait for airtime for longer than the usual timeout."""
