@@ -7,7 +7,11 @@ import pytest
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.core.records import MEMBER, Cell
 from cellmesh.protocol.provisioning import NodeKind
-from cellmesh.protocol.sync.fragments import MAX_TRACKED_RECORD_COUNT, Fragmenter
+from cellmesh.protocol.sync.fragments import (
+    MAX_TRACKED_RECORD_COUNT,
+    Fragmenter,
+)
+from cellmesh.protocol.wire.erasure_code import POINT_COUNT, SYMBOL_SIZE_BYTES, interpolate_symbols
 from cellmesh.protocol.wire.frames import Update
 from cellmesh.scenario import limits
 from tests.support.detached_node import DetachedNode
@@ -86,3 +90,24 @@ def test_relay_grants_the_next_window_until_it_has_every_fragment(start_mesh):
         assert ridge.receive_frame(ana.seal_items(slot, [Update(fragment, -1)], False))
         addresses.append(ridge.node._gossip.relay.grants.grant_window(slot + 1, ridge.now_us))
     assert addresses == [ana.address] * (len(fragments) - 1) + [None]
+
+
+def test_first_fragments_of_different_frames_reassemble(ana, fragmenter):
+    """Several relays each send a record's start, or a sender's retry loses the same part again."""
+    record = ana.send_message("#all", create_raw_text(100))
+    sender, results = Fragmenter(ana.context.network), []
+    for _ in range(len(split_record(ana, record)) + 1):  # Two may have the same series.
+        ana.timeline.advance(5)
+        body = ana.create_body(SlotKind.WINDOW, ana.now_us)
+        results.append(fragmenter.merge_fragment(sender.add_fragment(body, Update(record, 0), 0)))
+    assert results[-1] == record
+
+
+@pytest.mark.parametrize("symbol_count", [1, 2, 100, 500])
+def test_any_symbols_give_the_data(symbol_count):
+    rng, points = random.Random(symbol_count), range(symbol_count)
+    others = tuple(rng.sample(range(symbol_count, POINT_COUNT), symbol_count))
+    for data in (rng.randbytes(SYMBOL_SIZE_BYTES * symbol_count), bytes(2 * symbol_count)):
+        assert (
+            interpolate_symbols(others, interpolate_symbols(points, data, others), points) == data
+        )

@@ -253,7 +253,8 @@ class ItemGenerator:
         size_bytes = 1 + self._draw_integer(MAX_RECORD_SIZE_BYTES - 1)
         offset = self._draw_integer(size_bytes - 1)
         data = self._rng.randbytes(self._draw_integer(min(100, size_bytes - offset)))
-        return frames.Fragment(self._draw_fingerprint(), size_bytes, offset, data)
+        series = self._draw_integer((1 << frames.SERIES_BITS) - 1)
+        return frames.Fragment(self._draw_fingerprint(), size_bytes, offset, data, series)
 
     def _draw_fingerprint(self):
         return self._draw_integer((1 << frames.FINGERPRINT_BITS) - 1)

@@ -19,7 +19,7 @@ TURN_CAPACITY_COUNT = 1.5
 # A radio sends about five frames in the first minute, and then one in this time.
 FRAME_INTERVAL_US = 60 * SECOND_US
 FRAME_WEIGHT = 5
-FRAGMENT_HEADER_SIZE_BYTES = 11  # At most, with its age.
+FRAGMENT_HEADER_SIZE_BYTES = 13  # At most, with its age and an incomplete symbol.
 
 
 def is_bulletin(record: Record) -> bool:

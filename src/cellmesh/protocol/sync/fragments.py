@@ -1,15 +1,29 @@
-"""Fragmentation and reassembly of the records that do not fit into a frame."""
+"""Fragmentation and reassembly of the records that do not fit into a frame.
+
+Each fragment has other symbols of an erasure code. So a receiver needs only enough bytes, from any
+senders and any passes, and not each part. An offset counts how far a sender's pass has got.
+"""
+
+import random
 
 from cellmesh.protocol.core.records import Message, Record, compute_fingerprint
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.provisioning import Network
 from cellmesh.protocol.values import MessageId
 from cellmesh.protocol.wire.bits import MalformedFrameError
-from cellmesh.protocol.wire.frame_codec import FrameBody, decode_record, encode_record
-from cellmesh.protocol.wire.frames import FINGERPRINT_BITS, Fragment, Item, Update
+from cellmesh.protocol.wire.erasure_code import SYMBOL_SIZE_BYTES, interpolate_symbols
+from cellmesh.protocol.wire.frame_codec import (
+    MAX_RECORD_SIZE_BYTES,
+    FrameBody,
+    decode_record,
+    encode_record,
+)
+from cellmesh.protocol.wire.frames import FINGERPRINT_BITS, SERIES_BITS, Fragment, Item, Update
 
 MAX_TRACKED_RECORD_COUNT = 256  # Of each kind: incomplete, and complete. The oldest is forgotten.
-MIN_FRAGMENT_SIZE_BYTES = 12  # Unless it is the last. Its header takes 9 more.
+MIN_FRAGMENT_SIZE_BYTES = 12  # Unless it is the last. Its header takes 10 more.
+FIRST_POINT = MAX_RECORD_SIZE_BYTES // SYMBOL_SIZE_BYTES  # A record's own symbols precede it.
+SERIES_POINT_COUNT = 1024  # Between the first points of two series.
 
 
 def get_short_fingerprint(record: Record) -> int:
@@ -21,13 +35,19 @@ def _compute_bundle_fingerprint(records: tuple[Record, ...]) -> int:
     return compute_fingerprint(fields) >> 64 - FINGERPRINT_BITS
 
 
+def _list_points(fragment: Fragment) -> range:
+    first = (
+        FIRST_POINT + fragment.series * SERIES_POINT_COUNT + fragment.offset // SYMBOL_SIZE_BYTES
+    )
+    return range(first, first + len(fragment.data) // SYMBOL_SIZE_BYTES)
+
+
 class Fragmenter:
     """A record is split together with its attachments, as one bundle that ends with it."""
 
     def __init__(self, network: Network) -> None:
         self._network = network
-        # By fingerprint and size: the bytes, and a bit for each one that has arrived.
-        self._parts: dict[tuple[int, int], tuple[bytearray, int]] = {}
+        self._parts: dict[tuple[int, int], dict[int, bytes]] = {}  # By fingerprint, size and point.
         self._bundles: dict[int, tuple[Record, ...]] = {}  # Split or reassembled, by fingerprint.
 
     def add_fragment(
@@ -43,35 +63,43 @@ class Fragmenter:
         assert not isinstance(record, Fragment)
         bundle, update = (*update.attachments, record), update._replace(attachments=())
         data = b"".join(encode_record(self._network, each) for each in bundle)
-        offset *= offset < len(data)
-        rest = Fragment(_compute_bundle_fingerprint(bundle), len(data), offset, data[offset:])
+        data += bytes(len(data) % SYMBOL_SIZE_BYTES)
+        offset = (offset - offset % SYMBOL_SIZE_BYTES) * (offset < len(data))
+        series = random.Random(body.origin.salt).getrandbits(SERIES_BITS)
+        fingerprint = _compute_bundle_fingerprint(bundle)
+        rest = Fragment(fingerprint, len(data), offset, data[offset:], series)
         excess_bits = (
             body.count_bits(update._replace(content=rest)) + reserved_bits - body.free_bits
         )
         size_bytes = len(rest.data) - max(0, (excess_bits + 7) // 8)
+        size_bytes -= size_bytes % SYMBOL_SIZE_BYTES
         if size_bytes < min(MIN_FRAGMENT_SIZE_BYTES, len(rest.data)):
             return None
-        fragment = rest._replace(data=rest.data[:size_bytes])
+        targets = _list_points(rest)[: size_bytes // SYMBOL_SIZE_BYTES]
+        points = range(len(data) // SYMBOL_SIZE_BYTES)
+        fragment = rest._replace(data=interpolate_symbols(points, data, targets))
         body.add_item(update._replace(content=fragment), purpose)
         self._remember_bundle(bundle)
         return fragment
 
     def merge_fragment(self, fragment: Fragment) -> Record | None:
-        """Return the fragment's record, once this node has all its bytes."""
-        fingerprint, size_bytes, offset, data = fragment
+        """Return the fragment's record, once this node has as many bytes as that has."""
+        fingerprint, size_bytes, _, data, _ = fragment
         if (bundle := self._bundles.get(fingerprint)) is not None:
             return bundle[-1]
-        buffer, mask = self._parts.pop(fragment[:2], (bytearray(size_bytes), 0))
-        buffer[offset : offset + len(data)] = data
-        mask |= (1 << len(data)) - 1 << offset
-        if mask.bit_count() < size_bytes:
-            self._parts[fragment[:2]] = (buffer, mask)
+        symbols = self._parts.pop(fragment[:2], {})
+        for index, point in enumerate(_list_points(fragment)):
+            symbols[point] = data[index * SYMBOL_SIZE_BYTES : (index + 1) * SYMBOL_SIZE_BYTES]
+        if len(symbols) * SYMBOL_SIZE_BYTES < size_bytes:
+            self._parts[fragment[:2]] = symbols
             if len(self._parts) > MAX_TRACKED_RECORD_COUNT:
                 del self._parts[next(iter(self._parts))]
             return None
+        targets = range(-(-size_bytes // SYMBOL_SIZE_BYTES))
+        buffer = bytearray(interpolate_symbols(tuple(symbols), b"".join(symbols.values()), targets))
         bundle = ()
         try:
-            while buffer:
+            while len(buffer) >= SYMBOL_SIZE_BYTES:  # Less is padding.
                 bundle += (decode_record(self._network, bytes(buffer)),)
                 del buffer[: len(encode_record(self._network, bundle[-1]))]
         except MalformedFrameError:

@@ -21,6 +21,7 @@ from cellmesh.protocol.wire.confirmation_codec import (
 from cellmesh.protocol.wire.frames import (
     FINGERPRINT_BITS,
     SENDER_CHECK_BITS,
+    SERIES_BITS,
     Acknowledgement,
     CallMarker,
     Claim,
@@ -140,6 +141,7 @@ def _write_update(
         for number in (content.size_bytes, content.offset, len(content.data)):
             writer.write_unsigned(number, FRAGMENT_SIZE_ORDER)
         writer.write_bytes(content.data)
+        writer.write_bits(content.series, SERIES_BITS)
     else:
         write_record(writer, network, content, _create_context(origin, age_code, previous))
 
@@ -157,7 +159,8 @@ def _read_update(
     size_bytes = reader.read_unsigned(FRAGMENT_SIZE_ORDER, MAX_RECORD_SIZE_BYTES)
     offset = reader.read_unsigned(FRAGMENT_SIZE_ORDER, size_bytes - 1)
     data = reader.read_bytes(reader.read_unsigned(FRAGMENT_SIZE_ORDER, size_bytes - offset))
-    return Update(Fragment(fingerprint, size_bytes, offset, data), created_us)
+    series = reader.read_bits(SERIES_BITS)
+    return Update(Fragment(fingerprint, size_bytes, offset, data, series), created_us)
 
 
 def _write_route(writer: BitWriter, route: Route, origin: FrameOrigin) -> None:

@@ -12,6 +12,7 @@ from cellmesh.protocol.core.rows import TICK_US, Row
 from cellmesh.protocol.provisioning import ADDRESS_BITS
 from cellmesh.protocol.values import MessageId
 
+SERIES_BITS = 5  # Two fragments of the same offset repeat each other one time in 32.
 FINGERPRINT_BITS = 32  # Of a record's fingerprint, in an acknowledgement and in a fragment.
 JOINT_DIGEST_BITS = 40
 PREDECESSOR_COUNT = 3  # Of the addresses before a report's sender. Their fixes fill its slot.
@@ -35,12 +36,13 @@ def compute_sender_check(sender: int, turn: int) -> int:
 
 
 class Fragment(NamedTuple):
-    """Part of an encoded record that does not fit into the frame. Its sender holds the whole."""
+    """Symbols of an encoded record that does not fit into the frame. Its sender holds the whole."""
 
     fingerprint: int
     size_bytes: int  # Of the whole.
     offset: int
     data: bytes
+    series: int  # With `offset`, it selects the points of the symbols; see `erasure_code.py`.
 
 
 class Update(NamedTuple):
