@@ -237,6 +237,9 @@ class NodeMirror(NodeFollower):
         request_time_s = time.monotonic()
         views = node.list_nodes()
         uptime_s = (request_time_s - self._boot_monotonic_s) * speed
+        for address, name in self._sighting_log.rename_removed_radios(views).items():
+            self.incident_log.record_name(address, self._sighting_log.sightings[address].name)
+            self._roster_recorder.remove_name(name)
         self._sighting_log.record_views(views, speed, request_time_s, uptime_s)
         sightings = self._sighting_log.sightings
         convert_age = partial(convert_age_to_timestamp, speed=speed, request_time_s=request_time_s)
@@ -359,7 +362,9 @@ class NodeMirror(NodeFollower):
             write_state_file(self._entries_path, StoredEntries(entries))
 
     def _add_entry(self, entry: MessageEntry) -> None:
-        if entry != self._entries_by_key.get(entry.key):
+        if entry != (previous := self._entries_by_key.get(entry.key)):
+            if previous is None and entry.is_urgent_from_other_client():
+                self.incident_log.record_sent_message(entry, self.locator.address)
             self._index_entry(entry)
             self.incident_log.store.add_message(entry)
 
