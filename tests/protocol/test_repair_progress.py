@@ -9,7 +9,7 @@ from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.sync.queue import GossipQueue
 from cellmesh.protocol.sync.reporter import Reporter
 from cellmesh.protocol.values import RING_SIZE
-from cellmesh.protocol.wire.frames import ALL_TOPIC, Filter
+from cellmesh.protocol.wire.frames import ALL_TOPIC, Filter, Summary
 from tests.field_faults.test_key_changes import start_linked_mesh
 from tests.protocol.test_small_mesh_backlog import build_turn, create_relay
 from tests.support.frame_loss import drop_frames
@@ -113,3 +113,16 @@ def test_owner_retries_a_report_of_which_only_heartbeats_are_echoed(ana):
         reporter.note_echo(ana.state.get_row(ana.address, form, ana.now_us))
     assert reporter.lacks_proof(ana.now_us)
     assert reporter.choose_row(ana.now_us).form is not Form.HEARTBEAT
+
+
+def test_backlog_of_cells_on_a_single_path_goes_before_summaries(ana, ben, cho, ridge):
+    cells = [each.write_status("on the north road") for each in (ana, ben, cho)]
+    ridge.merge_records(*cells)
+    summary_count = 0
+    for _ in range(40):
+        ridge.timeline.advance(60)
+        _, relay = create_relay(ridge)
+        for cell in cells:
+            relay.offer_record(cell, 1, ridge.now_us)
+        summary_count += Summary in map(type, build_turn(ridge, relay))
+    assert summary_count < 20  # Some turns have one, so that no topic starves.

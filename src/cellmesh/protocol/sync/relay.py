@@ -77,6 +77,7 @@ OVERDUE_SHARE = 0.15  # Of any turn: the most that overdue evidence takes ahead 
 # Shares of the room that is left, while rows are due. They are also the least that repair gets.
 MAIL_ANSWER_SHARE = 0.8
 CELL_ANSWER_SHARE = 0.35
+MAX_IDLE_CELL_COUNT = 2  # Of waiting answers. With more, summaries would only add to them.
 REQUEST_SHARE = 0.4
 EARLY_SUMMARY_SCORE = 3  # Of the cells in a backlog. At 1, nearly every turn has their summary.
 # Among many relays, answers that displace rows spend a budget. A heal fits into its capacity, and a
@@ -410,10 +411,16 @@ class Relay:
         are_answers_first = self.is_leaf or rng.random() > REPAIR_FIRST_SHARE
         mail = [item for item in answers if not isinstance(item.record, Cell)]
         cells = [item for item in answers if isinstance(item.record, Cell)]
-        classes = [(mail, MAIL_ANSWER_SHARE), (cells, CELL_ANSWER_SHARE)]
+        # On a single path no other relay sends a cell, and a long one needs whole turns.
+        is_single_path = not self.queue.has_parallel_paths()
+        cell_share = MAIL_ANSWER_SHARE if is_single_path else CELL_ANSWER_SHARE
+        cell_count = sum(item.demand > 0 or not item.is_sent for item in cells)
+        has_cell_backlog = is_single_path and cell_count > MAX_IDLE_CELL_COUNT
+        classes = [(mail, MAIL_ANSWER_SHARE), (cells, cell_share)]
         if rng.random() < CELL_ANSWER_SHARE:
             classes.reverse()
-        if mail and self._grid.is_small and not self.is_leaf:  # A call or a cell may be missing.
+        # A call or a cell may be missing.
+        if mail and self._grid.is_small and not (self.is_leaf or has_cell_backlog):
             repair.summarizer.add_summaries(body, [CELLS_TOPIC], 1, EARLY_SUMMARY_SCORE, now_us)
         if are_answers_first:
             self._add_answers(body, classes, due_bits)
@@ -421,7 +428,8 @@ class Relay:
             body, int(body.free_bits * (1 - REQUEST_SHARE)) if due_bits else 0, now_us
         )
         repair.summarizer.add_splits(body, int(body.free_bits * (1 - REQUEST_SHARE)))
-        if are_answers_first and (self.is_leaf or any(item.demand > 0 for item in mail[1:])):
+        has_backlog = has_cell_backlog or any(item.demand > 0 for item in mail[1:])
+        if are_answers_first and (self.is_leaf or has_backlog):
             return
         summary_count, min_score = (IDLE_SUMMARY_COUNT, IDLE_SUMMARY_SCORE) if is_idle else (1, 1.0)
         # Under a legal limit a repeater never has spare airtime, but one summary adds little.
@@ -437,7 +445,6 @@ class Relay:
         if repair.has_lossy_peer and not answers and rng.random() < LOSSY_SUMMARY_SHARE:
             repair.summarizer.add_summaries(body, [ALL_TOPIC], 1, 0, now_us)
         repair.summarizer.add_summaries(body, topics, summary_count, min_score, now_us)
-        is_single_path = not self.queue.has_parallel_paths()
         sweep_share = (1 if is_idle else 0.25) / (1 + self._relay_count)
         if is_single_path and repair.cursor.due_pass_count and not answers:
             sweep_share = max(sweep_share, DUE_SWEEP_SHARE)
