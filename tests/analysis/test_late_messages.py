@@ -255,14 +255,15 @@ def test_messages_without_a_body_fill_the_ring_across_a_restart(
 
 
 @pytest.mark.parametrize("is_interrupted", [False, True])
-def test_expiry_proves_the_sync_of_a_last_message_without_a_body(history, is_interrupted):
+def test_last_message_without_a_body_fills_the_ring_unless_a_crash_interrupts_it(
+    history, is_interrupted
+):
     first, *_ = (history.send(0, 10, number=number) for number in range(1, 51))
     history.restart(0, 11)
     for number in range(51, 130):
         history.send(0, 13, is_synced=number < 129, number=number)
-    if is_interrupted:
-        history.restart(0, 13.005)
-    history.record(0, 15, "expiry", first)
+    history.record(0, 13.001, "expiry", first)
+    history.restart(0, 13.005 if is_interrupted else 20)
     assert ("message_expired_early" in history.count_violations()) is is_interrupted
 
 

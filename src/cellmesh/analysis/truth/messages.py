@@ -13,6 +13,7 @@ import numpy as np
 from cellmesh.analysis.history.reading import NULL, Event, History
 from cellmesh.analysis.history.schema import EventType, MessageKey
 from cellmesh.analysis.intervals import NEVER_US, SECOND_US, Integers, IntervalSet
+from cellmesh.analysis.truth.lifecycle import SYNC_DURATION_US
 from cellmesh.analysis.truth.roster import RosterHistory
 
 RING_SIZE = 128
@@ -164,11 +165,11 @@ class MessageLedger:
         self._read_confirmations(history)
         for message in self.messages if roster.requests else ():
             self._cancel_deliveries(message)
-        synced_messages = self._list_sends_before_expiries(history)
+        synced_messages = self._list_sends_before_stops(history)
         for sender, messages in self.by_sender.items():
             accepted = [message for message in messages if not message.is_refused]
             # A message that waits for its recipient's key has no body to store, but fills the ring.
-            # The next send proves that, if it continues the numbers, and so does an expiry.
+            # The next send proves that, if it continues the numbers, or else a later stop.
             stored = [
                 message
                 for message, following in zip_longest(accepted, accepted[1:])
@@ -253,13 +254,16 @@ class MessageLedger:
             or (is_continued and message.number <= min(first.number - 1, last_number))
         ]
 
-    def _list_sends_before_expiries(self, history: History) -> set[Message | None]:
-        """A node reports an expiry only after it has synced the last send of that boot."""
-        types = (EventType.MESSAGE_SENT, EventType.MESSAGE_EXPIRED, EventType.BOOT)
+    def _list_sends_before_stops(self, history: History) -> set[Message | None]:
+        """Return each last send before a node stops that has had the time for its sync."""
+        types = (EventType.MESSAGE_SENT, EventType.CRASH, EventType.PAUSE, EventType.STOP)
         return {
             self.find_message(event)
             for event, following in pairwise(history.iterate_events(*types))
-            if (event.type, following.type) == types[:2] and event.node == following.node
+            if event.type is EventType.MESSAGE_SENT
+            and following.type is not EventType.MESSAGE_SENT
+            and event.node == following.node
+            and following.time_us > event.time_us + SYNC_DURATION_US
         }
 
     def _read_known_predecessors(self, history: History) -> None:
