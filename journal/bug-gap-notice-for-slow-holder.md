@@ -4,7 +4,7 @@
 - **Symptom:** A rolled-back sender had lost over 100 messages. A reader gave up on some of them although their holder was connected, and got them 7 to 60 s later, marked late.
 - **Cause:** In these meshes the gap timeout is about 100 s, and a holder's answers paused for 99 to 235 s while it sent other records. Other senders' repair extends the wait by three timeouts at most,
   but that limit had run while the sender itself still held the message.
-- **Fix:** That limit counts from when the sender last held the message. A message that fills one of the sender's holes extends the wait by three timeouts, because its holder probably has the others. The limit of 15 minutes does not apply to that: in seed 1002102 a reader gave up 3 s after the last answer.
+- **Fix:** That limit counts from when the sender last held the message. A message for this reader that fills one of the sender's holes extends the wait by three timeouts, because its holder probably has the others. The limit of 15 minutes does not apply to that: in seed 1002102 a reader gave up 3 s after the last answer.
 - **Cost:** where some missing messages arrive and one is lost for good, the later ones wait two timeouts longer.
 - **Tests:** `test_wait_for_a_heard_sender_does_not_use_up_the_wait_behind_a_backlog`, `test_reader_waits_three_timeouts_once_a_holder_has_filled_another_hole`, `test_reader_waits_for_as_long_as_a_holder_fills_holes`.
 

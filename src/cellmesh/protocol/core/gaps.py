@@ -92,7 +92,7 @@ class GapPolicy:
         # By sender: when a frame last had an old message of it, which is a sign of repair.
         self._repaired_us: dict[int, int] = {}
         self._filled_us: dict[int, int] = {}  # The same for a message that was new to this reader.
-        self._answered_us: dict[int, int] = {}  # The same for one that filled a hole in the wait.
+        self._answered_us: dict[int, int] = {}  # The same for one of its own that filled a hole.
         self._supplied_us: dict[int, int] = {}  # By sender: when it last held an awaited message.
         # By sender: when another node was last heard for the first time in the wait.
         self._first_evidence_us: dict[int, int] = {}
@@ -107,7 +107,8 @@ class GapPolicy:
             and sender in self._awaited_us
             and any(each.rank > message.rank for each in self._store.rings[sender].values())
         )
-        if fills_hole:
+        # Others' messages come with each proof of the ring that this reader's requests prompt.
+        if fills_hole and self._inbox.is_addressed(message):
             self._answered_us[sender] = now_us
         if fills_hole or sent_us < now_us - self.timeout_us:
             self._repaired_us[sender] = now_us
