@@ -149,6 +149,13 @@ def test_every_report_of_a_stopping_radio_has_its_notice(mesh):
         assert list_cell_kinds(body) == [END]
 
 
+def test_stopping_relay_sends_its_notice_in_its_report_slot(mesh, monkeypatch):
+    reader = list_non_relays(mesh)[0]
+    drop_frames(monkeypatch, lambda frame, grid: grid.get_kind(frame.slot) is not SlotKind.REPORT)
+    mesh.apply_action("shutdown", [RIDGE])
+    wait_for_report(mesh, reader, RIDGE, 30)
+
+
 def test_holders_that_hear_nothing_send_few_frames(mesh, sent_bodies, monkeypatch):
     reader = list_non_relays(mesh)[0]
     mesh.apply_action("shutdown", [RIDGE])

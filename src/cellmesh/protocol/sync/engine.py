@@ -548,7 +548,12 @@ class Gossip:
         return not self._context.is_repeater and self._backbone.needs_recruitment(now_us)
 
     def _needs_own_report(self, now_us: int) -> bool:
-        """A radio that relays also reports while no relay is known to receive its turns."""
+        """A radio that relays also reports while no relay is known to receive its turns.
+
+        So does any relay that stops, until another has its notice.
+        """
+        if self._state.is_ended and self.notices.has_unrelayed_notices(now_us):
+            return True
         return self._needs_recruiting_report(now_us) or (
             not self._context.is_repeater
             and (
