@@ -229,10 +229,12 @@ class Owner:
         """Take a version of an own cell from another node. A higher one is from a lost disk."""
         kind, own = cell.kind, self._own.get(cell.kind)
         if not is_newer_cell(cell, self.get_cell(kind)):
+            if own and own.seen_stamp is not None and own.seen_stamp < cell.stamp - 1:
+                self._note_replaced_place(own, cell)
             return
         self.has_lost_disk = True
         if own and (kind in self._boot_writes_us or self._may_follow(own, cell)):
-            if not self._awaits_receipt(kind, own, now_us):
+            if not self._awaits_receipt(cell, own, now_us):
                 own.is_contested |= kind in self._undated_kinds and own.value != cell.value
                 self._restamp_cell(kind, cell.stamp + 1)
         else:
@@ -337,6 +339,12 @@ class Owner:
             self._compute_row_hash() if form is Form.FULL else 0,
         )
 
+    def _note_replaced_place(self, own: OwnCell, cell: Cell) -> None:
+        """A lost disk's version shows that no earlier one of its cell is to be moved."""
+        if own.sent_stamp is not None and cell.stamp < own.sent_stamp:
+            own.seen_stamp = cell.stamp - 1
+            self._context.store_record(f"{OWN_KEY_PREFIX}{cell.kind}", own)
+
     def _find_target_kind(self, source_kind: int, min_stamp: int, value: str) -> int | None:
         """An empty cell goes first: a reuse would raise a `seen_stamp` above unseen places."""
         places = {kind: own for kind, own in self._own.items() if kind in PLACE_KINDS}
@@ -425,9 +433,9 @@ class Owner:
         """Return whether `own` is a call that the disk of a heard clear has provably not ended.
 
         A clear travels with its disk's last end receipts, and its last three overwrite receipts.
-        A third disk may have ended a call that is of a backup, or that another node has held.
+        A third disk may have ended a call that is of a backup, which `_awaits_receipt` allows for.
         """
-        if own.is_restored or own.is_adopted or not own.is_pending:
+        if own.is_restored or own.is_adopted:
             return False
         store, address, call = self._store, self._address, unpack_call(own.value)
         if not (call and call.is_active and call.number) or is_known_ended(store, address, call):
@@ -436,9 +444,18 @@ class Owner:
         is_unreplaced = own.provisional_write is not None and has_all_receipts
         return is_unreplaced or not list_last_end_receipts(store, address)
 
-    def _awaits_receipt(self, kind: int, own: OwnCell, now_us: int) -> bool:
-        """Rows have no attachments, so a holder of a later row cell may lack the receipts."""
-        if kind not in ROW_KINDS or kind in self._boot_writes_us or not own.provisional_write:
+    def _awaits_receipt(self, cell: Cell, own: OwnCell, now_us: int) -> bool:
+        """Rows have no attachments, so a holder of a later row cell may lack the receipts.
+
+        Only the call log, which does not travel with a clear, shows whether a third disk has ended
+        a call that another node has held.
+        """
+        if (kind := cell.kind) in self._boot_writes_us:
+            return False
+        if kind == EMERGENCY:
+            if own.is_pending or is_urgent(cell) or not self._has_uncleared_call(own):
+                return False
+        elif kind not in ROW_KINDS or not own.provisional_write:
             return False
         return now_us < self._contested_us.setdefault(kind, now_us) + RECEIPT_TIMEOUT_US
 
