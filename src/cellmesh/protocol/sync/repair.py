@@ -284,7 +284,9 @@ class Repair:
         if lacked_numbers and ring and (self.is_relay or item.sender == self._context.address):
             newest = max(ring.values(), key=lambda each: each.rank)
             missing = newest._replace(number=max(lacked_numbers), body=None)
-            if not origin.is_turn or is_ring_ahead(newest, missing):  # A relay gets the whole ring.
+            # A relay gets the whole ring. Its headers prove nothing above a held message.
+            is_in_ring = any(x == item.session_id and n < item.numbers[0] for x, n in ring)
+            if not (origin.is_turn or is_in_ring) or is_ring_ahead(newest, missing):
                 self.offer_ring_proof(missing, demand, now_us)
         if origin.is_turn:
             is_forwarded = self._claim_forwarding(item, lacked_numbers, now_us)
