@@ -241,5 +241,6 @@ Of 4,457 other seeds outside duty limits, on a commit that had most of them and 
 | `avoidable_gap_notice` | 10 | 5 | Slow holders, and a walk-in's key that took 21 minutes |
 | `message_reordered` | 6 | 3 | 2005266: [a joined channel](bug-joined-channel-misleads-inbox.md). 2002449: a reader gave up on an unreadable message before its predecessor, whose stamp a restore had raised. Holes now follow the links (`test_gap_notices_follow_the_links_although_a_restore_has_raised_a_stamp`) |
 | `acknowledged_write_lost`, `later_write_displaced` | 6, 3 | 4, 6 | No message any more. One call, [now fixed](bug-earlier-write-wins-after-lost-disk.md#a-clear-took-the-cell-of-a-later-call). The others are cells of a lost disk without a wall clock, on a mesh clock that led, or within 15 s |
+| `late_mark_missing` | 0 | 0 | A seeded test showed one: a lost disk's message came unmarked after a notice from number 0, at a reader without a delivery (`test_lost_disks_message_is_marked_after_a_notice_that_includes_earlier_sessions`) |
 | `unwritten_value` | 2 | 4 | [A moved place](bug-wiped-owner-replaces-place.md) |
 | `held_message_withheld` | 5 | 15 | In the five that we read, a reader's requests had no answer for over 20 minutes |

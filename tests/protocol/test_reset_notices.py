@@ -268,6 +268,15 @@ def test_next_message_after_a_sender_learns_of_its_loss_brings_the_notice(ana, b
     assert ben.deliver_records(ana.send_message(recipient, "third")) == ["third"]
 
 
+def test_lost_disks_message_is_marked_after_a_notice_that_includes_earlier_sessions(ana, ben):
+    lost = ana.send_message("ben", "lost")
+    ana.wipe().send_acknowledged_message("cho", "new chain")
+    later = [ana.send_acknowledged_message("#all", "later") for _ in range(RING_SIZE + 1)]
+    ben.merge_records(later[1]._replace(body=None), later[-1])
+    assert ben.take_inbox_entries() == ["gap 0-2"]
+    assert ben.deliver_records(lost, age_s=1) == ["reset", "lost (order unknown)"]
+
+
 def test_message_of_a_wiped_disk_outlasts_a_whole_ring_of_the_next(ana, ben, ridge):
     lost = ana.send_message("ben", "lost")
     ana.wipe()

@@ -413,7 +413,13 @@ class Inbox:
                 cursor.is_forked = False  # It was sent after all that the inbox has.
             is_late = self._is_overtaken(cursor, message)
             has_delivery = message.owner in self._delivered_ids.senders
-            is_order_unknown = not is_late and cursor.is_forked and has_delivery
+            # A notice from number 0 includes the earlier sessions, also those of a lost disk.
+            is_noticed = bool(cursor.reset_sessions) and any(
+                not gap.is_exact and gap.chain_id != message.chain_id
+                for gap in cursor.gaps
+                if message.stamp <= gap.max_stamp
+            )
+            is_order_unknown = not is_late and (is_noticed or (cursor.is_forked and has_delivery))
             self._deliver_message(cursor, message, text, is_late, is_order_unknown, now_us)
         self._move_tip(cursor, message.link, message)
         return True
