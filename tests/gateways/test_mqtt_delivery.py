@@ -199,35 +199,31 @@ def test_request_topic_may_be_read_only(tmp_path, stub_node):
             assert "Waiting for mqtt" not in gateway.read_log()
 
 
-def test_retained_request_with_an_empty_id_is_sent_once_and_cleared(tmp_path, stub_node):
-    with (
-        Mosquitto(tmp_path / "broker") as broker,
-        MqttClient(broker, "m") as client,
-        BridgeGateway(
-            "mqtt", stub_node.data_directory, "base", broker.url, "--prefix", "m"
-        ) as gateway,
-    ):
-        client.wait_for_text("status", "online")
-        client.publish("send/", {"recipient": "#all", "text": "Evacuate"}, retain=True)
-        wait_until(lambda: stub_node.sent_messages)
-        gateway.stop()
-        client.wait_for_text("status", "offline")
-        gateway.start()
-        client.wait_for_text("status", "online")
-        client.publish("send/1", {"recipient": "#all", "text": "end"})
-        client.wait_for_json("sent/1", state="pending")
-        assert [each.text for each in stub_node.sent_messages] == ["Evacuate", "end"]
-        client.wait_for_text("send/", None)
+@pytest.fixture
+def mosquitto_clients(tmp_path, stub_node):
+    """Yield a client of mosquitto, and a gateway that is online there."""
+    with Mosquitto(tmp_path / "broker") as broker, MqttClient(broker, "m") as client:
+        arguments = ("mqtt", stub_node.data_directory, "base", broker.url, "--prefix", "m")
+        with BridgeGateway(*arguments) as gateway:
+            client.wait_for_text("status", "online")
+            yield client, gateway
 
 
-def test_deeply_nested_dismissal_is_refused(tmp_path, stub_node):
-    with (
-        Mosquitto(tmp_path / "broker") as broker,
-        MqttClient(broker, "m") as client,
-        BridgeGateway(
-            "mqtt", stub_node.data_directory, "base", broker.url, "--prefix", "m"
-        ) as gateway,
-    ):
-        client.wait_for_text("status", "online")
-        client.publish("dismiss", '{"name": "ana", "version": {"x": ' + "[" * 100_000)
-        gateway.wait_for_log("Refused a dismissal: invalid request")
+def test_retained_request_with_an_empty_id_is_sent_once_and_cleared(stub_node, mosquitto_clients):
+    client, gateway = mosquitto_clients
+    client.publish("send/", {"recipient": "#all", "text": "Evacuate"}, retain=True)
+    wait_until(lambda: stub_node.sent_messages)
+    gateway.stop()
+    client.wait_for_text("status", "offline")
+    gateway.start()
+    client.wait_for_text("status", "online")
+    client.publish("send/1", {"recipient": "#all", "text": "end"})
+    client.wait_for_json("sent/1", state="pending")
+    assert [each.text for each in stub_node.sent_messages] == ["Evacuate", "end"]
+    client.wait_for_text("send/", None)
+
+
+def test_deeply_nested_dismissal_is_refused(mosquitto_clients):
+    client, gateway = mosquitto_clients
+    client.publish("dismiss", '{"name": "ana", "version": {"x": ' + "[" * 100_000)
+    gateway.wait_for_log("Refused a dismissal: invalid request")

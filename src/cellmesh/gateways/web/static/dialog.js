@@ -18,6 +18,9 @@ function showDialog(text, controls) {
     if (event.detail > 1) event.preventDefault();
     else if (event.target.name === "cancel") dialog.close();
   });
+  dialog.addEventListener("mousedown", (event) => {
+    if (event.target === dialog) event.preventDefault(); // The backdrop must not take the focus.
+  });
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     dialog.close("accept");
