@@ -6,6 +6,7 @@ the revocations.
 
 import contextlib
 import itertools
+import math
 import os
 import shutil
 from collections.abc import Sequence
@@ -23,6 +24,7 @@ from cellmesh.live.backup import (
     resolve_addresses,
 )
 from cellmesh.live.backup_archive import BackupArchive
+from cellmesh.live.cell_mirror import has_cell_mirror, merge_cell_mirror
 from cellmesh.live.kept_revocations import collect_addresses, find_revocations
 from cellmesh.live.legacy_watermark import get_watermark_path
 from cellmesh.live.mesh_directory import (
@@ -35,7 +37,8 @@ from cellmesh.live.mesh_directory import (
     verify_restore_complete,
 )
 from cellmesh.live.node_lock import lock_for_restore, open_lock_file
-from cellmesh.live.node_store import mark_restored
+from cellmesh.live.node_store import is_marked_restored, mark_restored, rebuild_cell_mirror
+from cellmesh.live.recovered_manifest import is_manifest_lost, recover_manifest
 from cellmesh.live.restored_gateways import restore_gateway_files
 from cellmesh.live.restored_roster import (
     collect_revocations,
@@ -43,7 +46,9 @@ from cellmesh.live.restored_roster import (
     restore_administrator_file,
     retire_later_radios,
 )
+from cellmesh.live.store_identity import verify_identity
 from cellmesh.live.wall_clock import LEAD_NAME, read_lead_s
+from cellmesh.node.protocols import DEFAULT_PROTOCOL
 from cellmesh.protocol.core.records import Cell
 from cellmesh.storage.files import (
     PRIVATE_FILE_MODE,
@@ -72,6 +77,7 @@ class RestoreResult:
     revoked_names: Sequence[str] = ()  # They stay revoked, although the backup has them as members.
     removed_names: Sequence[str] = ()  # Of the radios that were added after the backup.
     later_gateway_names: Sequence[str] = ()  # Of the files that stay in place of the backup's.
+    damaged_gateway_names: Sequence[str] = ()  # Of the backup's files. They replace none.
 
 
 class _RestorePlan(NamedTuple):
@@ -110,9 +116,12 @@ def _plan_restore(
 ) -> _RestorePlan:
     manifest = decode_manifest(archive.path, archive.read_file(directory.manifest_path.name))
     addresses = archive.header.addresses
-    if is_whole_mesh and not directory.manifest_path.exists():
-        return _RestorePlan(addresses, manifest, None)
-    current = directory.read_manifest()
+    recovered = None
+    if is_whole_mesh and is_manifest_lost(directory):
+        recovered = recover_manifest(directory, archive, manifest)
+        if not (recovered or directory.manifest_path.exists()):
+            return _RestorePlan(addresses, manifest, None)
+    current = recovered or directory.read_manifest()
     _verify_same_mesh(directory, archive, manifest, current, is_whole_mesh)
     if not is_whole_mesh:
         addresses = _select_nodes(directory, archive, manifest, current, node_names)
@@ -138,17 +147,20 @@ def _run_restore(
         _verify_staged_mesh(archive, staging)
     versions = collect_revocations(directory, plan.manifest.mesh_id, addresses)
     versions = keep_revocations(directory, staging, versions)
+    for address in addresses:
+        _repair_cell_mirror(directory.get_store_directory(address), plan.manifest, address)
     replaced = _create_replaced_directory(directory)
     if is_whole_mesh:
         marker_path = directory.path / RESTORE_MARKER_NAME
         write_private_file(marker_path, b"")
         signed = restore_administrator_file(directory, staging, versions | restored_versions)
         versions = keep_revocations(directory, staging, signed)
-        _replace_manifest(directory, staging, replaced, plan)
-        _replace_mesh(directory, staging, replaced, addresses)
-        result.later_gateway_names = restore_gateway_files(
+        # First, because a running gateway creates its missing files once the manifest exists.
+        result.later_gateway_names, result.damaged_gateway_names = restore_gateway_files(
             directory, staging, replaced, result.created_at
         )
+        _replace_manifest(directory, staging, replaced, plan)
+        _replace_mesh(directory, staging, replaced, addresses)
         sync_path(directory.path)
         marker_path.unlink()
         sync_path(directory.path)
@@ -244,6 +256,16 @@ def _verify_staged_mesh(archive: BackupArchive, staging: DataDirectory) -> None:
         raise InputError(f"{archive.path} holds a damaged file: {cause}") from error
 
 
+def _repair_cell_mirror(store_directory: Path, manifest: Manifest, address: int) -> None:
+    """Rebuild a damaged or missing mirror from the node's intact database, which it outlasts."""
+    if is_marked_restored(store_directory) or has_cell_mirror(store_directory):
+        return
+    with contextlib.suppress(StoreError), open_store_copy(store_directory) as copy:
+        verify_identity(store_directory, manifest, address)
+        if copy and manifest.protocol == DEFAULT_PROTOCOL:
+            rebuild_cell_mirror(store_directory, copy.records)
+
+
 def _create_replaced_directory(directory: DataDirectory) -> DataDirectory:
     for index in itertools.count(1):
         replaced = DataDirectory(directory.path / f"replaced-{index}")
@@ -274,18 +296,22 @@ def _replace_nodes(
             each.get_store_directory(address) for each in (directory, staging, replaced)
         )
         SqliteStore(target).replace_files(source, old)
+        merge_cell_mirror(source, target)
         _add_if_missing(get_watermark_path(source), get_watermark_path(target))
 
 
 def _replace_manifest(
     directory: DataDirectory, staging: DataDirectory, replaced: DataDirectory, plan: _RestorePlan
 ) -> None:
-    if plan.manifest == plan.earlier_manifest:
+    if is_manifest_lost(directory):
+        if (staging.path / KEYS_NAME).exists():
+            write_private_file(directory.path / STALE_MANIFEST_MARKER_NAME, b"")
+        with contextlib.suppress(FileNotFoundError):
+            directory.manifest_path.rename(replaced.manifest_path)
+    elif plan.manifest == plan.earlier_manifest:
         return
-    if plan.earlier_manifest:
+    else:
         shutil.copyfile(directory.manifest_path, replaced.manifest_path)
-    elif (staging.path / KEYS_NAME).exists():
-        write_private_file(directory.path / STALE_MANIFEST_MARKER_NAME, b"")
     write_private_file(directory.manifest_path, msgspec.json.encode(plan.manifest))
 
 
@@ -293,11 +319,8 @@ def _replace_mesh(
     directory: DataDirectory, staging: DataDirectory, replaced: DataDirectory, addresses: list[int]
 ) -> None:
     names = [KEYS_NAME, directory.radio_path.name, SCENARIO_NAME, *SCENARIO_STATE_NAMES]
-    try:
-        has_later_lead = read_lead_s(directory) >= read_lead_s(staging)
-    except InputError:
-        has_later_lead = False
-    if not has_later_lead:  # The nodes' wall clock must not go back.
+    # The nodes' wall clock must not go back.
+    if _read_intact_lead_s(directory) < _read_intact_lead_s(staging):
         names.append(LEAD_NAME)
     _replace_nodes(directory, staging, replaced, addresses)
     for address in addresses:
@@ -311,6 +334,13 @@ def _replace_mesh(
         for origin, destination in (directory, replaced), (staging, directory):
             if os.path.lexists(origin.path / name):
                 (origin.path / name).rename(destination.path / name)
+
+
+def _read_intact_lead_s(directory: DataDirectory) -> float:
+    try:
+        return read_lead_s(directory)
+    except InputError:
+        return -math.inf
 
 
 def _add_if_missing(source: Path, target: Path) -> None:
