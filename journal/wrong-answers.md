@@ -226,6 +226,21 @@ F stands for `--fire-day`, R for `--roster` and S for `--season`.
 |---|---|---|
 | 1000656, 1004506 FRS | The reader had left the channel before it skipped the message. The checker asked that only of the first later message, which was of another disk | It asks it of each later message |
 | 1004871 FRS | A message that followed a reset notice in the same sync counted as before it | It takes the order of the inbox |
-| 1002803 FRS | The last send before a restore had no body, and no successor that proved its sync, so the ring seemed one short | An expiry in the same boot proves it too |
+| 1002803 FRS | The last send before a restore had no body, and no successor that proved its sync, so the ring seemed one short | It counts if the node ran for longer than a sync. We first took the expiry for that proof, which a second reader (a model) showed to be circular |
 
 The first test showed a hole as well: after a reset notice, the checker let a lost disk's message skip one of its own session in silence. That is now `loss_without_gap_notice`.
+
+### With those fixes
+
+Of 4,457 other seeds outside duty limits, on a commit that had most of them and the others' changes to repair:
+
+| Finding | Seeds before, of 4,441 | After | Of the latter |
+|---|---|---|---|
+| `false_history_reset`, `false_gap_notice`, `old_session_preferred`, `unacknowledged_message_evicted` | 2, 2, 2, 1 | 0 | |
+| `loss_without_gap_notice` | 14 | 3 | Two are stalls. 2002724 has several lost disks of one sender, and is not traced |
+| `avoidable_gap_notice` | 10 | 5 | Slow holders, and a walk-in's key that took 21 minutes |
+| `message_reordered` | 6 | 3 | 2005266: [a joined channel](bug-joined-channel-misleads-inbox.md). 2002449: a reader gave up on an unreadable message before its predecessor, whose stamp a restore had raised. Holes now follow the links (`test_gap_notices_follow_the_links_although_a_restore_has_raised_a_stamp`) |
+| `acknowledged_write_lost`, `later_write_displaced` | 6, 3 | 4, 6 | No message any more. One call, [now fixed](bug-earlier-write-wins-after-lost-disk.md#a-clear-took-the-cell-of-a-later-call). The others are cells of a lost disk without a wall clock, on a mesh clock that led, or within 15 s |
+| `late_mark_missing` | 0 | 0 | A seeded test showed one: a lost disk's message came unmarked after a notice from number 0, at a reader without a delivery (`test_lost_disks_message_is_marked_after_a_notice_that_includes_earlier_sessions`) |
+| `unwritten_value` | 2 | 4 | [A moved place](bug-wiped-owner-replaces-place.md) |
+| `held_message_withheld` | 5 | 15 | In the five that we read, a reader's requests had no answer for over 20 minutes |

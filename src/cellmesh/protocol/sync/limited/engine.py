@@ -3,35 +3,34 @@
 from enum import Enum, auto
 
 from cellmesh.protocol.access.backbone import RENEWAL_MARGIN_DB
+from cellmesh.protocol.access.contention import BUSY_ROUNDS
 from cellmesh.protocol.access.duty import Priority
 from cellmesh.protocol.access.neighbours import GOOD_MARGIN_DB
 from cellmesh.protocol.access.slots import LIMITED_TURN_COUNT, SlotKind
 from cellmesh.protocol.context import DISTANT_PAST_US, SECOND_US, NodeContext
 from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.core.node_state import NodeState
+from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.core.recipients import map_recipient_names
-from cellmesh.protocol.core.records import Key, Message, Receipt, Record
+from cellmesh.protocol.core.records import Key, Message, Receipt, Record, is_end
 from cellmesh.protocol.sync.engine import Activity, Gossip
 from cellmesh.protocol.sync.framing import Frame, OutgoingFrame
 from cellmesh.protocol.sync.index import list_topics
-from cellmesh.protocol.sync.key_answers import MAX_ANSWER_TURNS
-from cellmesh.protocol.sync.limited.airtime import FrameAllowance
 from cellmesh.protocol.sync.limited.awaited import AwaitedRecords
 from cellmesh.protocol.sync.limited.directions import UNKNOWN_HOP, Directions
-from cellmesh.protocol.sync.limited.filters import add_own_filters
 from cellmesh.protocol.sync.limited.frame_acknowledgements import FrameAcknowledgements, FrameLog
+from cellmesh.protocol.sync.limited.last_positions import list_last_positions
 from cellmesh.protocol.sync.limited.liveness import LimitedLiveness
 from cellmesh.protocol.sync.limited.relay import LimitedRelay
+from cellmesh.protocol.sync.limited.renewals import ANSWER_NODE_COUNT
 from cellmesh.protocol.sync.limited.sweep import GATHERING_US, SWEEP_PERIOD_US, Stage, Sweep
 from cellmesh.protocol.sync.limited.turns import (
-    CLOCK_INTERVAL_US,
-    FILTER_BITS,
     OVERDUE_LAPS,
     TurnBuilder,
 )
 from cellmesh.protocol.sync.limited.window import LimitedOffers, LimitedWindow, is_pressing
-from cellmesh.protocol.sync.relay import Relay, create_update
-from cellmesh.protocol.wire.frame_codec import FrameBody
+from cellmesh.protocol.sync.limited.window_frames import ACCESS_PROBABILITY, WindowBuilder
+from cellmesh.protocol.sync.relay import Relay
 from cellmesh.protocol.wire.frames import (
     CELLS_TOPIC,
     ROW_TOPICS,
@@ -45,11 +44,8 @@ from cellmesh.protocol.wire.frames import (
 
 LATE_GATHERING_US = 20 * SECOND_US  # The first turns of a sweep follow its start by about this.
 MIN_REPORT_INTERVAL_US = GATHERING_US // 3
-EAGER_CALL_COUNT = 2  # The attempts of a call that may use the whole balance.
-ACCESS_PROBABILITY = 0.4  # Of a frame that one event may give many radios.
 FILTER_ROUNDS = 6  # For each node in range, between the routine filters of a radio.
-ANSWER_BITS = 500  # An awaited record waits for no more airtime. The preamble takes half as much.
-NAMING_PERIODS = 4  # A parent forgets its child after ten.
+MIN_NOTICE_SHARE = 2 / 3  # Of its airtime, which relayed calls leave.
 CHAIN_NEIGHBOUR_COUNT = 2
 RADIO_TURN_INDEX = LIMITED_TURN_COUNT - 1  # The turns before it in a round are the repeaters'.
 
@@ -66,6 +62,7 @@ class LimitedGossip(Gossip):
     liveness_type, offers_type = LimitedLiveness, LimitedOffers
     relay_type, window_type = LimitedRelay, LimitedWindow
     _liveness: LimitedLiveness
+    _offers: LimitedOffers
     _window: LimitedWindow
 
     def __init__(self, context: NodeContext, state: NodeState) -> None:
@@ -86,14 +83,25 @@ class LimitedGossip(Gossip):
             self.uplink.confirmations,
             Sweep(self.grid.round_us, context.is_repeater, context.rng),
         )
+        self._windows = WindowBuilder(
+            context,
+            self.grid,
+            state,
+            self._framer,
+            self._budget,
+            self._backbone,
+            self._liveness,
+            self._repair,
+            self._window,
+            self._builder,
+        )
         self._frame_log = FrameLog()
         self._awaited = self._window.awaited = AwaitedRecords(state.store)
         self._repeated_keys: set[Key] = set()  # Those that the last frame has requested again.
         self._session_ids: dict[int, int] = {}  # By relay.
         self._heard_phase = Phase.NONE
-        self._named_parent: tuple[int | None, int] = (None, DISTANT_PAST_US)  # And when.
         self._trigger: Trigger | None = None
-        self._control_us = self._request_us = self._window_us = self._clock_us = DISTANT_PAST_US
+        self._control_us = DISTANT_PAST_US
 
     def _receive_items(self, frame: Frame, margin_db: float, now_us: int) -> None:
         origin, neighbour = frame.origin, self._neighbours.get(frame.origin.sender)
@@ -107,8 +115,11 @@ class LimitedGossip(Gossip):
         super()._receive_items(
             frame._replace(items=self._frame_log.expand_items(items)), margin_db, now_us
         )
-        self._note_records(frame, pending)
-        if not (self._repair.is_relay or origin.sender in self.grid.initial_colours):
+        self._note_records(frame, pending, now_us)
+        has_requests = bool(requests) or Filter in map(type, items)
+        if has_requests and not (
+            self._repair.is_relay or origin.sender in self.grid.initial_colours
+        ):
             self._answer_neighbour(frame, now_us)
         report = next((each for each in items if isinstance(each, TurnReport)), None)
         # A relay that has restarted has lost its queue and its evidence.
@@ -139,9 +150,11 @@ class LimitedGossip(Gossip):
             builder.filters.note_missed_turn(is_absence, now_us)
         self._note_stage(origin, report, now_us)
         if isinstance(self.relay, LimitedRelay):
+            if is_absence:
+                self.relay.last_positions = frozenset()
             builder.log.apply_report(self.relay.queue, origin.sender, turn, report)
 
-    def _note_records(self, frame: Frame, pending: set[Record]) -> None:
+    def _note_records(self, frame: Frame, pending: set[Record], now_us: int) -> None:
         """`pending` has the acknowledgements that were due before `frame`."""
         contents = (each.content for each in frame.items if isinstance(each, Update))
         records = [each for each in contents if isinstance(each, Record)]
@@ -149,6 +162,14 @@ class LimitedGossip(Gossip):
         if own_records:
             self._frame_log.note_frame(frame.items)
         if not isinstance(self.relay, LimitedRelay):
+            store, is_repeater = self._state.store, frame.origin.sender in self.grid.initial_colours
+            for record in filter(is_pressing, records):
+                is_held = store.get_record(record.key) == record
+                if is_held and store.get_created_us(record) > now_us - SWEEP_PERIOD_US:
+                    is_author = record in own_records
+                    is_echo = is_repeater and not (is_author and is_end(record))
+                    carrier = None if is_author else frame.origin.sender
+                    self._offers.note_call(record, carrier, is_echo, now_us)
             return
         for record in records:
             if record not in own_records and record not in pending:  # Only its author repeats it.
@@ -159,13 +180,19 @@ class LimitedGossip(Gossip):
     def _answer_neighbour(self, frame: Frame, now_us: int) -> None:
         """The radios together have far more airtime than their relay, so each answers too."""
         origin = frame.origin._replace(is_turn=False)
+        # Answers that collide stop no others, so among many nodes only a few holders answer.
+        share = ANSWER_NODE_COUNT / self._framer.count_senders()
+        busy_count = self._window.backoff.count_busy_windows(frame.slot, BUSY_ROUNDS)
+        is_drawn = self._context.rng.random() < share ** (1 + (2 * busy_count > BUSY_ROUNDS))
         for item in frame.items:
             if isinstance(item, MissingMessages) or (
                 isinstance(item, Filter) and item.topic not in ROW_TOPICS
             ):
                 for record in self._repair.list_peer_answers(item, origin):
                     is_header = isinstance(record, Message) and record.body is None
-                    if is_header or self._is_answer_needed(origin, record, now_us):
+                    if (is_drawn or self._records.is_author(self._context.address, record)) and (
+                        is_header or self._is_answer_needed(origin, record, now_us)
+                    ):
                         self._records.offer_record(record, 1, now_us)
 
     def _note_stage(self, origin: FrameOrigin, report: TurnReport, now_us: int) -> None:
@@ -222,7 +249,7 @@ class LimitedGossip(Gossip):
         return grid.get_slot(SlotKind.TURN, self._context.rng.choice(own_turns))
 
     def _find_window(self, first_slot: int, now_us: int) -> int | None:
-        if self._needs_requests(now_us) or self._needs_sets(now_us) or self._needs_route(now_us):
+        if self._windows.has_control_items(now_us):
             return self.grid.find_slot(SlotKind.WINDOW, first_slot)
         return super()._find_window(first_slot, now_us)
 
@@ -233,7 +260,9 @@ class LimitedGossip(Gossip):
             self.relay.acknowledgements = FrameAcknowledgements(self._state.store, self._frame_log)
         if not self._context.is_repeater and self._budget.can_afford(0, Priority.MAIL, now_us):
             interval_us = FILTER_ROUNDS * self._framer.count_senders() * self.grid.round_us
-            self._builder.filters.note_spare_airtime(interval_us, now_us)
+            parent = self._backbone.get_parent()
+            is_weak = parent is not None and parent.margin_db < RENEWAL_MARGIN_DB
+            self._builder.filters.note_spare_airtime(interval_us, is_weak, now_us)
         self._peers.is_enabled = False  # A peer frame takes half of the bucket.
 
     def _is_leaf(self, now_us: int) -> bool:
@@ -268,19 +297,26 @@ class LimitedGossip(Gossip):
     def _can_afford_slot(self, activity: Activity, slot: int, now_us: int) -> bool:
         budget, grid, kind = self._budget, self.grid, self.grid.get_kind(slot)
         budget.is_ending, airtime_us = self._state.is_ended, grid.airtimes_us[SlotKind.REPORT]
+        # The rest of one notice accrues during the shutdown. An own call does not wait for that.
+        keeps_notice = now_us > SWEEP_PERIOD_US and not self._state.has_pending_call
+        budget.min_reserve_us = keeps_notice * round(MIN_NOTICE_SHARE * airtime_us)
         # Shorter frames would take the airtime for which an announcement of the key waits.
         end_us = now_us + OVERDUE_LAPS * grid.turn_interval_us
         is_saving = self._announcer.is_due_before(end_us, self.relay is not None)
         # A call under a key that no relay is heard with may reach nobody.
         budget.is_saving_first = self._dispatcher.is_cut_off(now_us) or not self._dispatcher.turn_us
-        budget.saved_us = is_saving * round(MAX_ANSWER_TURNS * grid.airtimes_us[SlotKind.TURN])
+        budget.saved_us = self._announcer.compute_airtime_us() if is_saving else 0
+        # The evidence of a member that lacks the key expires meanwhile.
+        budget.is_saving_before_evidence = is_saving and self._announcer.has_refused_member(
+            now_us - GONE_TIMEOUT_US, now_us - grid.turn_interval_us
+        )
         if activity in (Activity.TURN, Activity.WINDOW):  # Those frames are cut to the balance.
             return budget.get_balance_us(now_us) >= airtime_us
         if self._state.is_ended and kind is SlotKind.REPORT:
             return budget.can_afford(airtime_us, Priority.CALL, now_us)
         if activity is Activity.REPORT and self.relay is None:
             # A window is evidence too, so a report takes no airtime for which a record waits.
-            is_heard = now_us < self._window_us + SWEEP_PERIOD_US
+            is_heard = now_us < self._windows.sent_us + SWEEP_PERIOD_US
             is_needless = is_heard and self._window.has_due_records(False, now_us)
             return not is_needless and budget.can_afford(airtime_us, Priority.EVIDENCE, now_us)
         return self._claim_control_frame(grid.airtimes_us[kind], now_us)
@@ -297,112 +333,26 @@ class LimitedGossip(Gossip):
         return is_due
 
     def _claim_announcement(self, now_us: int) -> bool:
-        airtime_us = self.grid.airtimes_us[SlotKind.TURN] + self._budget.notice_reserve_us
+        airtime_us = self._announcer.compute_airtime_us() + self._budget.notice_reserve_us
         is_affordable = self._budget.get_balance_us(now_us) >= airtime_us
         return is_affordable and super()._claim_announcement(now_us)
 
-    def _needs_sets(self, now_us: int) -> bool:
-        return not self._context.is_repeater and self._liveness.is_window_due(now_us)
-
-    def _needs_route(self, now_us: int) -> bool:
-        """A radio that relays forwards nothing at once unless a child names it."""
-        route, (parent, named_us) = self._backbone.route, self._named_parent
-        return (
-            self.relay is None
-            and route is not None
-            and self._backbone.has_radio_parent()
-            and now_us
-            > named_us + SWEEP_PERIOD_US * (NAMING_PERIODS if route.parent == parent else 0.25)
-        )
-
-    def _needs_requests(self, now_us: int) -> bool:
-        return (
-            not self._repair.is_relay
-            and now_us >= self._request_us + self.grid.turn_interval_us
-            and now_us >= min(self._builder.filters.due_us, self._repair.get_due_us(True))
-        )
-
     def _build_window(self, slot: int, now_us: int) -> OutgoingFrame | None:
-        context, backbone = self._context, self._backbone
-        # A root without a neighbour may be on another clock.
-        has_clock = backbone.is_root and backbone.get_parent() is None
-        has_clock |= now_us > self._clock_us + CLOCK_INTERVAL_US
-        frame = self._framer.create_frame(slot, has_clock)
-        body, allowance = frame.body, FrameAllowance(frame, self._budget, context.radio, now_us)
-        if records := self._window.list_due_records(self.relay is not None, now_us):
-            self._add_window_records(allowance, records)
-        if not body.items and context.rng.random() > ACCESS_PROBABILITY:
-            return None
-        if self._needs_sets(now_us):
-            sets = self._liveness.build_sets(body, True, now_us)
-            if allowance.can_afford(sum(map(body.count_bits, sets)), Priority.EVIDENCE):
-                self._liveness.add_sets(body, sets, now_us)
-        if self._needs_route(now_us) and allowance.can_afford(0, Priority.EVIDENCE):
-            self._add_route(body, now_us)
-        request_bits = FILTER_BITS * (1 + 2 * (now_us >= self._builder.filters.due_us))
-        if self._needs_requests(now_us) and allowance.can_afford(request_bits, Priority.LOCAL):
-            self._add_window_requests(allowance)
-        if body.items:
-            if self.relay is None and backbone.has_radio_parent():  # The last one may be lost.
-                self._add_route(body, now_us)
-            self._window_us, self._clock_us = now_us, now_us if has_clock else self._clock_us
-            self._frame_log.note_frame(body.items)
+        has_records = self._window.has_due_records(self.relay is not None, now_us)
+        if (frame := self._windows.build_window(slot, now_us)) is not None:
+            self._frame_log.note_frame(frame.body.items)
             return frame
-        if records or context.is_repeater or not self.uplink.find_window(slot, now_us):
+        if (
+            has_records
+            or self._context.is_repeater
+            or self._context.rng.random() > ACCESS_PROBABILITY
+        ):
             return None
-        is_due = self._claim_control_frame(self.grid.airtimes_us[SlotKind.WINDOW], now_us)
+        airtime_us = self.grid.airtimes_us[SlotKind.WINDOW]
+        is_due = self.uplink.find_window(slot, now_us) and self._claim_control_frame(
+            airtime_us, now_us
+        )
         return self.uplink.build_window(slot, now_us) if is_due else None
-
-    def _add_window_records(self, allowance: FrameAllowance, records: list[Record]) -> None:
-        """Add `records` once the balance pays for all of them, or for a whole window."""
-        body, now_us, backbone = allowance.frame.body, allowance.now_us, self._backbone
-        calls = list(filter(is_pressing, records))
-        attempt_count = min(map(self._window.count_attempts, calls or records))
-        priority, first, max_bits = Priority.LOCAL, records, body.free_bits
-        if (call := next(filter(self._is_new_call, calls), None)) or self._state.is_ended:
-            priority, first = Priority.CALL, records[: records.index(call or records[0]) + 1]
-        elif not calls and self._window.is_awaited(records[0]):
-            max_bits = max(ANSWER_BITS, body.count_bits(create_update(self._state, records[0])))
-        elif attempt_count and not calls and now_us < self._window_us + SWEEP_PERIOD_US:
-            priority = Priority.MAIL
-        elif not calls and all(map(self._is_answer, records)):
-            priority = Priority.TRANSIT
-        size_bits = 0
-        for record in first:
-            if size_bits < max_bits:
-                size_bits += body.count_bits(create_update(self._state, record))
-        if not (self._state.is_ended or allowance.can_afford(min(size_bits, max_bits), priority)):
-            return
-        slot_bits = body.free_bits
-        allowance.limit_size(priority)
-        self._window.add_due_records(body, records, slot_bits, now_us)
-        needs_route = backbone.needs_advertisement(now_us) or backbone.has_one_way_parent()
-        if attempt_count and needs_route:
-            self._add_route(body, now_us)
-
-    def _add_route(self, body: FrameBody, now_us: int) -> None:
-        route = self._backbone.get_advertisement(now_us)
-        if route is not None and route not in body.items and body.add_item(route):
-            self._backbone.note_advertisement(False, now_us)
-            self._named_parent = (route.parent, now_us)
-
-    def _is_answer(self, record: Record) -> bool:
-        return record.key not in self._state.unacknowledged
-
-    def _is_new_call(self, record: Record) -> bool:
-        is_own = record.key in self._state.unacknowledged
-        return is_own and self._window.count_attempts(record) < EAGER_CALL_COUNT
-
-    def _add_window_requests(self, allowance: FrameAllowance) -> None:
-        body, now_us = allowance.frame.body, allowance.now_us
-        allowance.limit_size(Priority.LOCAL)
-        item_count = len(body.items)
-        self._repair.add_requests(body, 0, now_us)
-        if now_us >= self._builder.filters.due_us:
-            self._builder.filters.note_send(now_us)
-            add_own_filters(self._repair, self._state, body, self._context.rng)
-        if len(body.items) > item_count or not item_count:
-            self._request_us = now_us
 
     def _update_peers(self, relay: Relay, now_us: int) -> None:
         assert isinstance(relay, LimitedRelay)
@@ -412,6 +362,9 @@ class LimitedGossip(Gossip):
         relay.set_peers(self._turns.peers, len(relays), len(relays.keys() - self.grid.repeaters))
         if relays:  # Only a relay can echo.
             relay.repeat_own_records(now_us)
+        if not self._is_leaf(now_us):
+            positions = list_last_positions(self._state, self._context.address, now_us)
+            relay.push_last_positions(positions, now_us)
         self._directions.update_readers()
         queue.directions, queue.awaited = self._directions, self._awaited
         queue.is_forwarding = not self._is_leaf(now_us)
