@@ -5,7 +5,7 @@ different points give it back, so no fragment has to be repeated in particular.
 """
 
 from collections.abc import Sequence
-from functools import cache, lru_cache
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,7 +16,6 @@ ORDER = POINT_COUNT - 1  # Of the multiplicative group.
 PRIMITIVE_POLYNOMIAL = 0x1100B  # x^16 + x^12 + x^3 + x + 1
 
 
-@cache
 def _create_tables() -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Return the powers of x and their logarithms. That of 0 is 0, so it drops out of a product."""
     values = [1]
@@ -27,21 +26,23 @@ def _create_tables() -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     return powers, logarithms
 
 
+POWERS, LOGARITHMS = _create_tables()  # It takes 17 ms, by which a frame would miss its slot.
+
+
 @lru_cache(maxsize=16)  # Each fragment of a record needs the same.
 def _sum_distances(points: range | tuple[int, ...]) -> NDArray[np.int64]:
     """Return the logarithm of the product of each point's differences from the others."""
-    logarithms, sources = _create_tables()[1], np.array(points)
-    return np.array([logarithms[sources ^ each].sum() for each in points])
+    sources = np.array(points)
+    return np.array([LOGARITHMS[sources ^ each].sum() for each in points])
 
 
 def interpolate_symbols(
     points: range | tuple[int, ...], data: bytes, targets: Sequence[int]
 ) -> bytes:
     """Return the symbols at `targets`, from `data` at `points`. All those points must differ."""
-    powers, logarithms = _create_tables()
     sources, values = np.array(points), np.frombuffer(data, ">u2")
     # The barycentric form of Lagrange's formula, in logarithms. Subtraction is XOR.
-    weights = logarithms[values] - _sum_distances(points)
-    distances = logarithms[np.array(targets)[:, None] ^ sources]
-    terms = powers[(distances.sum(1, keepdims=True) - distances + weights) % ORDER]
+    weights = LOGARITHMS[values] - _sum_distances(points)
+    distances = LOGARITHMS[np.array(targets)[:, None] ^ sources]
+    terms = POWERS[(distances.sum(1, keepdims=True) - distances + weights) % ORDER]
     return bytes(np.bitwise_xor.reduce(terms * (values > 0), 1).astype(">u2").tobytes())
