@@ -42,6 +42,10 @@ MIN_MAIL_BITS = 256  # After the next time without mail, so much needs only the 
 MAX_MAIL_WAIT_US = SWEEP_PERIOD_US // 2
 
 
+def _is_new_end(item: QueuedItem) -> bool:
+    return is_end(item.record) and item.is_pushed and not item.is_sent
+
+
 @dataclass
 class TurnBuilder:
     _context: NodeContext
@@ -57,10 +61,12 @@ class TurnBuilder:
     sweep: Sweep
     log: TurnLog = field(default_factory=TurnLog)
     filters: FilterTimer = field(default_factory=FilterTimer)
+    has_backlog: bool = False  # Records waited at the last chance of a turn.
     _turn_us: int = DISTANT_PAST_US
     _clock_us: int = DISTANT_PAST_US
     _rows_us: int = DISTANT_PAST_US
     _route_us: int = DISTANT_PAST_US
+    _sets_us: int = 0
     _mail_us: int = 0  # Of the last turn that had mail, or left none.
     _parent: tuple[int | None, int] = (None, 0)  # The advertised one, and since when.
     _is_resigning: bool = False  # In the last turn.
@@ -75,6 +81,7 @@ class TurnBuilder:
         header = self._list_header_items(body, slot, stage, is_routine, now_us)
         header_bits = sum(map(body.count_bits, header))
         items = queue.list_waiting_items(now_us)
+        self.has_backlog = bool(items)
         # A second send that no loss calls for takes no airtime from waiting records.
         calls = list(filter(is_new_call, items or self._list_call_retries(relay, now_us)))
         sets = self._liveness.build_sets(
@@ -84,11 +91,14 @@ class TurnBuilder:
         needs_sets = is_routine or stage is not None or self._liveness.is_renewal_due(now_us)
         # All evidence beyond this repeater waits for its turn, which outweighs its own notice.
         is_retry = stage == self.sweep.sent and not self._liveness.renewals.is_deep
-        priority = Priority.CALL if self._has_sweep and not is_retry else Priority.EVIDENCE
+        is_first = self._has_sweep and not (is_retry or budget.is_saving_before_evidence)
+        priority = Priority.CALL if is_first else Priority.EVIDENCE
         is_due = needs_sets and allowance.can_afford(header_bits + sets_bits, priority)
         if calls:  # Evidence takes the airtime for which it waits only if that is old.
             is_due &= now_us > self._turn_us + SWEEP_PERIOD_US
             call_bits = body.count_bits(header[0]) + relay.count_item_bits(body, calls[0])
+            if needs_sets and now_us > self._sets_us + 2 * SWEEP_PERIOD_US:
+                call_bits, priority = call_bits + sets_bits, Priority.CALL  # Or calls starve them.
             is_due |= allowance.can_afford(call_bits, Priority.CALL)
         if not (is_due or (not calls and self._is_mail_due(relay, allowance, items, header_bits))):
             return None
@@ -105,10 +115,12 @@ class TurnBuilder:
         items = queue.list_waiting_items(now_us)
         if needs_sets or sets_bits < SHORT_SET_BITS:
             self._liveness.add_sets(body, sets, now_us)
+            self._sets_us = now_us if sets[-1] in body.items else self._sets_us
         for item in header[1:]:
             if body.add_item(item) and isinstance(item, Route):
                 self._note_sent_route(item, now_us)
-        if now_us > self._mail_us + 2 * MAX_MAIL_WAIT_US:  # Calls leave no balance for evidence.
+        # Calls may leave no balance for evidence.
+        if now_us > self._mail_us + 2 * MAX_MAIL_WAIT_US and not budget.is_saving_before_evidence:
             body.free_bits = free_bits - (body.writer.size_bits - size_bits)
         else:
             allowance.limit_size(Priority.EVIDENCE)
@@ -137,7 +149,8 @@ class TurnBuilder:
         for item in () if is_starved else self._list_call_retries(relay, now_us):
             is_first = item.send_count == 1 and queue.peers - item.holders
             mail.insert(0 if is_first else len(mail), item)
-        keys = relay.add_records(body, list(filter(queue.is_awaited, mail)), now_us, is_starved)
+        first = [*filter(_is_new_end, mail), *filter(queue.is_awaited, mail)]
+        keys = relay.add_records(body, first, now_us, is_starved)
         mail = [each for each in mail if each.record.key not in keys]
         self._repair.add_message_requests(body, max(0, body.free_bits - 2 * REQUEST_BITS), now_us)
         is_filter_due = queue.is_forwarding and now_us >= self.filters.due_us
@@ -145,7 +158,9 @@ class TurnBuilder:
             self._repair.add_sweep(body, body.free_bits - FILTER_BITS, FILTER_RECORD_COUNT)
             self.filters.note_send(now_us)
         if is_repair_first := not is_starved and self._context.rng.random() < REPAIR_FIRST_SHARE:
+            body.free_bits -= (withheld_bits := max(0, body.free_bits - FILTER_BITS) * bool(mail))
             relay.add_repair(body, False, now_us)
+            body.free_bits += withheld_bits
         reserved_bits = relay.acknowledgements.count_bits(body)
         reserved_bits = min(reserved_bits, body.free_bits // 2)
         body.free_bits -= reserved_bits
@@ -156,7 +171,9 @@ class TurnBuilder:
             self._mail_us = now_us
         if mail and not keys:
             return keys
-        self._repair.add_requests(body, 0, now_us, is_mail_only=True)
+        self._repair.add_message_requests(body, 0, now_us)
+        if all(each.record.key in keys for each in mail):
+            self._repair.add_requests(body, 0, now_us, is_mail_only=True)
         allowance.limit_size(Priority.CELL if priority is Priority.TRANSIT else priority)
         keys += relay.add_records(body, cells, now_us)
         if not queue.list_waiting_items(now_us):
@@ -201,7 +218,7 @@ class TurnBuilder:
             size_bits += REQUEST_BITS
         retries = self._list_call_retries(relay, now_us)
         pressing = [x for x in retries if relay.queue.peers - x.holders and x.send_count == 1]
-        pressing += [x for x in items if is_end(x.record) and not x.is_sent and x.is_pushed]
+        pressing += filter(_is_new_end, items)
         for item in pressing or (*retries, *items):
             size_bits += relay.count_item_bits(body, item) if size_bits < body.free_bits else 0
         is_early = not (pressing or idle_laps >= OVERDUE_LAPS)

@@ -1,5 +1,6 @@
 """The records in a limited node's windows. An echo may take minutes, so each has a retry timer."""
 
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import NamedTuple
 
@@ -14,7 +15,7 @@ from cellmesh.protocol.core.records import (
 )
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.limited.awaited import AwaitedRecords
-from cellmesh.protocol.sync.limited.queue import get_rank, is_relay_cell
+from cellmesh.protocol.sync.limited.queue import CALL_SEND_COUNT, get_rank, is_relay_cell
 from cellmesh.protocol.sync.offers import Offers
 from cellmesh.protocol.sync.relay import create_update
 from cellmesh.protocol.sync.window import Window
@@ -23,11 +24,15 @@ from cellmesh.protocol.wire.frame_codec import FrameBody
 MAX_RETRY_LAPS = 2  # Of the interval between turns.
 MAX_ATTEMPT_COUNT = 8  # The interval grows no further.
 MAX_JITTER = 1.5
+CALL_CARRIER_COUNT = 3  # So many other nodes' sends of a call replace a radio's own.
+CALL_DELAY_ROUNDS = 2  # A repeater with airtime has echoed it by then.
+MAX_CALL_COUNT = 64
 
 
 def is_pressing(record: Record) -> bool:
-    """Return whether `record` is a call for help, or must precede a change of the network key."""
-    return is_urgent(record) or (isinstance(record, Cell) and record.kind == REVOCATION)
+    """Return whether `record` is a call for help or a shutdown notice, or precedes a new key."""
+    is_revocation = isinstance(record, Cell) and record.kind == REVOCATION
+    return is_urgent(record) or is_end(record) or is_revocation
 
 
 class _Attempt(NamedTuple):
@@ -36,18 +41,52 @@ class _Attempt(NamedTuple):
     retry_us: int
 
 
+@dataclass
+class _Call:
+    carriers: set[int] = field(default_factory=set)
+    offer_count: int = 0
+    is_spread: bool = False
+
+
 class LimitedOffers(Offers):
     """An offer is sent once. The next filter that lacks its record renews it."""
 
+    @cached_property
+    def _calls(self) -> dict[Record, _Call]:
+        return {}
+
+    def note_call(self, record: Record, carrier: int | None, is_echo: bool, now_us: int) -> None:
+        """Take a send of a new call, by its author if `carrier` is None.
+
+        Unless a repeater echoes it, no tree may reach all radios.
+        """
+        call = self._calls.setdefault(record, _Call())
+        if carrier is not None:
+            call.carriers.add(carrier)
+        call.is_spread |= is_echo or len(call.carriers) >= CALL_CARRIER_COUNT
+        is_due = not call.offer_count or (carrier is None and call.offer_count < CALL_SEND_COUNT)
+        if call.is_spread:
+            self.remove_record(record.key)
+        elif is_due and record.key not in self._records:
+            call.offer_count += 1
+            self._add_record(record, CALL_DELAY_ROUNDS * self._grid.round_us, now_us)
+        if len(self._calls) > MAX_CALL_COUNT:
+            del self._calls[next(iter(self._calls))]
+
     def note_overheard_record(self, record: Record, is_relay: bool, now_us: int) -> None:
-        """Any other record is repeated by its author, or offered to the filter that lacks it."""
-        if not is_relay and (is_end(record) or is_pressing(record)):
-            self._add_record(record, self._grid.spread_us, now_us)
+        """Its author repeats it, and any holder offers it to a filter that lacks it."""
+
+    def note_echo(self, record: Record, now_us: int) -> bool:
+        return not self._is_carried(record) and super().note_echo(record, now_us)
 
     def note_repeated_record(self, record: Record, now_us: int) -> None:
         """Take another radio's send. Where echoes take minutes, all holders would join in."""
-        if (offer := self._records.get(record.key)) and record.order >= offer[0].order:
+        offer = self._records.get(record.key)
+        if offer and record.order >= offer[0].order and not self._is_carried(record):
             self.remove_record(record.key)
+
+    def _is_carried(self, record: Record) -> bool:
+        return record in self._calls and not self._calls[record].is_spread
 
     def expire_records(self, now_us: int) -> None:
         """An offer may wait for airtime for longer than the usual timeout."""
