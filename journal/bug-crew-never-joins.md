@@ -36,11 +36,29 @@ half of its roster off advertises for ever: the tester measured 45% more frames,
 windows, as if they were probes. That stays, because the old bug delivered nothing.
 
 **Still open.** The join often misses the 2 minutes of promise 5. The clock, the route and the offer each have to get through, and the two new relays
-then have to find colours that the repeaters do not reuse. One that took 666 s gave 38 false gone reports. Two groups of over 32 do not advertise.
+then have to find colours that the repeaters do not reuse. One that took 666 s gave 38 false gone reports.
 
 **Tried for groups of over 32, and not kept.** Two groups of 40, with two repeaters each or none, seeds 1 to 3: 1 of 6 runs has no false gone report. Without the size limit, and
 the interval multiplied by (size / 32)^2, also 1 of 6; by (size / 12)^2, 3 of 6 in a shorter run, but one seed got worse. The likely cause, not traced: each group leaves few report slots idle,
 and its own advertisements fill them at the one radio that could hear the other group. Turns of unused colours are the larger idle resource.
+
+**Groups of over 32.** Only two of their radios can make the link, so spreading advertisements over all of them cannot work: half of the idle turns would give each radio one in 460 s.
+But those two hear each other's reports at times, and even a frame of another clock shows its sender's address. A radio of an incomplete group that hears up to three overdue owners, and
+no relay's row of them within a cycle, now relays. Once in a lap it also sends its clock and route in an idle turn, a window or any turn. That ends with a route of the same root, or after 30 minutes.
+
+| Seconds until a message crosses, on one clock and on two | Before | After |
+|---|---|---|
+| 40 and 40 radios | 745, 815; none of 2 in 900 | 150 to 285; 165 to 225 |
+| The same with two repeaters each | None of 4 in 900 | 430 to 895; 530 to 705, and 3 of 6 not in 900 |
+| 12 and 12 radios, 10 seeds each | 40 to 420; 15 to 885 | 50 to 285; 15 to 185 |
+| 2 repeaters and a crew of 4 | 40 to 170; 70 to 340 | 40 to 225; 60 to 185 |
+
+Idle colours alone were not enough: two repeaters take six of eight colours, and those left by one group were all the other's. That also limits the second row, where the link then delivers about a third of the turns.
+The first report takes 1 to 6 minutes to get through. The rule is off under a duty cycle limit, for a radio that hears five relays, and in a large mesh unless most owners are missing, because a returned radio's row is often late there.
+A forged frame can now make a radio of an incomplete group relay; it still changes no record, clock or evidence.
+
+**Two repeaters on two clocks** could lose all of each other's turns for 170 to 270 s, since they sent nothing else. In a small mesh, a repeater now sends its clock in an idle turn about once in two cycles while another is overdue.
+The longest of 24 runs fell from 170 to 45 s.
 
 **Tests.** `tests/protocol/test_group_discovery.py`. Its first version allowed 8 minutes, which 2% of the runs miss, one of its own seeds among them; it now requires the join within the
 gone timeout, and an expected failure requires 2 minutes.

@@ -54,3 +54,45 @@ On a single path the record has the priority of a call for help, behind the call
 - Over a link that delivers a quarter of the frames, the budget ends before the record is whole. In soak seed 9100678, the revoked
   radio had been the bridge, and the two groups were still apart after 700 s. A member now gets [a higher rate](bug-revocation-stalls-on-lossy-link.md).
 - A late revocation crosses a hop in about 25 s, since a turn holds only part of it.
+
+# Queries
+
+Everything above describes the announcements before [this bug](bug-keys-stay-split.md). The budgets and the time of the change remain.
+
+## The measurement
+
+Two groups are parted, revoke two radios each (or one side does), and heal after the key change: on one clock, on two, or after a night off. The figure is the time until every node has
+every revocation, with a limit of 900 s. The *linked* meshes have 9 nodes with equal margins, so nothing is captured: all in range, a crew with a repeater behind one radio, or two groups with one link between radios.
+The *generated* ones are valleys of 26 nodes and canyons of 21 with 200 messages an hour. All rows are two-sided, half of them on two clocks. Other changes to the transport landed between the rows.
+
+| Version | Linked, 36 runs: mean, longest, over 480 s | Generated, 16 runs |
+|---|---|---|
+| 7c7ad289 | 335, over 900, 7 | 263, 610, 2 |
+| Any refused frame prompts what its sender lacks; long answers in random slots, with carrier sense and backoff | 184, 800, 1 | 266, 620, 3 |
+| The same with delays that grow with the number of neighbours | 164, 445, 0 | 226, 615, 2 |
+| The same with whole records in lengthened turns | 195, 735, 2 | 290, 875, 3 |
+| Queries that reserve the reply, with carrier sense | 113, 205, 0 | 166, 425, 0 |
+| Queries without carrier sense | 116, 260, 0 | 149, 345, 0 |
+| **As landed** | 126, 240, 0 | 176, 485, 1 |
+
+## Wrong guesses
+
+- **That the prompts and the budget were all that was missing.** With both, every node announced, the answers collided, none was heard to suppress the others, and nine nodes in range took 625 s instead of 190.
+- **That tuning the contention would do.** About 25 variants of waits, backoff, frame lengths and slots stayed within the noise of rows 2 to 4. Counting receptions showed why: the last node to learn is mostly a repeater, which sends
+  25 to 30% of the time and hears both groups. It received 1 of 16 long frames of its neighbour, and 32 of its 47 short ones. It also spent its airtime on announcing what the others had long had.
+- **An unprompted announcement by each node that learns.** Its neighbours' next frames prompt one anyway.
+- **Carrier sense.** With queries it gained under 15%, and a serial modem senses weak frames badly. Not kept.
+- **That the same rules fit a dense mesh.** At 235 nodes the median was good, but single radios took 535 and 655 s (7c7ad289: 205 to 430 s in three runs). Some repeater's turn was always heard and postponed all answers,
+  a lengthened turn reached 6 to 31 nodes instead of about 130, and a radio's query silenced few of the interferers. There, only answers now postpone answers, near nodes go first, and no query is sent: 200, 200 and 275 s,
+  with under half of the announcements.
+
+## Rejected on paper
+
+- To hand a neighbour the 16-byte key under the pairwise key. It fits a window, but the receiver cannot tell a member from the radio whose revocation it lacks, and needs the record anyway.
+- To accept scheduling items under a retired key. The revoked radio could then assign the turns.
+
+## Cost and limit
+
+- A revoked radio with changed software can use other addresses. It then takes the airtime of a turn in each lap from its neighbours (it was half of that), and silences them for as long. Calls and shutdown notices ignore a reservation.
+- A hop still takes 20 to 60 s, since a node may act only half a round after a frame, and the handshake has three. While a revocation is late, the two sides hear nothing of each other, so a shutdown in that time is reported late.
+- No bound holds for certain on a lossy channel. Each attempt succeeds with a probability that no phase of the clocks makes 0, and attempts do not end while frames are refused.

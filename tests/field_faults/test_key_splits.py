@@ -1,9 +1,10 @@
 """Groups that each hold revocations which the other lacks, and the queries that join them."""
 
-from itertools import combinations
+from itertools import combinations, pairwise
 
 import pytest
 
+from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.sync.key_answers import BURST_TURN_COUNT, LAPS_PER_TURN
 from cellmesh.protocol.wire.envelope import Header, open_frame, seal_frame
 from cellmesh.protocol.wire.key_query_codec import (
@@ -14,6 +15,7 @@ from cellmesh.protocol.wire.key_query_codec import (
 )
 from tests.field_faults.test_key_changes import has_revocation, start_linked_mesh
 from tests.field_faults.test_roster import SWITCH_TIMEOUT_S, change_roster, read_key, wait_for_text
+from tests.support.open_bugs import check_limit, expect_miss, measure_wait_s
 
 NEAR, FAR = ["ana", "ridge-near", "cho", "dev", "bridge"], ["ridge-far", "eve", "fay", "ben"]
 LOST = [f"lost-{index}" for index in range(4)]
@@ -39,6 +41,27 @@ def test_groups_with_different_revocations_join_through_a_radio(seed, clock_step
     mesh.apply_action("heal")
     mesh.wait_until(lambda: all(has_revocation(mesh, NEAR + FAR, x) for x in LOST), JOIN_TIMEOUT_S)
     mesh.wait_until(lambda: len({read_key(mesh, name) for name in NEAR + FAR}) == 1, 60)
+
+
+def measure_notice_delay_s(seed):
+    """Both parts of a chain revoke radios, and its last radio stops at the heal."""
+    names = ["ana", *(f"hop-{index}" for index in range(6)), "ben"]
+    mesh = start_linked_mesh(names + LOST, pairwise(names), seed=seed)
+    mesh.advance(200)
+    mesh.apply_action("partition", names[2:])
+    for name, writer in zip(LOST, ("ana", "ana", "ben", "ben"), strict=True):
+        change_roster(mesh, "revoke", name, writer=writer)
+    mesh.advance(SWITCH_TIMEOUT_S)
+    mesh.apply_action("heal")
+    mesh.apply_action("shutdown", ["ben"])
+    delay_s = measure_wait_s(mesh, lambda: mesh.get_owner("ana", "ben").has_shut_down, 600, 5)
+    assert all(mesh.get_owner("ana", name).state is not OwnerState.GONE for name in names[:-1])
+    return delay_s
+
+
+@expect_miss("journal/bug-keys-stay-split.md")
+def test_shutdown_is_reported_within_two_minutes_across_a_late_revocation():
+    check_limit([measure_notice_delay_s(seed) for seed in range(1, 7)], 120, 600)
 
 
 def inject_query(mesh, receiver, sender, query):

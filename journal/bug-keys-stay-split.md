@@ -1,0 +1,13 @@
+# Radios in range refused each other's frames for many minutes after revocations
+
+- **Found by:** the fault search with `--season`, as `false_gone`, `gone_while_connected` and `late_gone` (seeds 81197, 82103, 1000781, 1002629, 1003372), and seed 9102990 on a canyon's link with collisions.
+- **Symptom:** Two groups that had each revoked a radio kept different keys after the heal. In a directed run, 7 of 36 took over 8 minutes, and some never joined in 15.
+- **Causes:**
+  1. Only a frame under a retired key, or with the clock, prompted an announcement, and only the former raised the rate. Neither group's key is a retired key of the other, so after a burst each sent one announcement in 105 s.
+  2. Each node announced all its revocations, also to nodes that had them, and was deaf meanwhile.
+  3. The groups cannot read each other's claims of turns, and an announcement is longer than a turn. At a repeater between both, over 90% of them collided.
+- **Fix:** A node announces what the sender of any refused frame is not known to hold, until that sender is heard with it. A report-sized query first tells both what the other has, and keeps their neighbours silent for the reply.
+  [key-announcements.md](key-announcements.md#queries) has the options, the figures and the cost. No frame under another key is accepted, as before.
+- **Afterwards:** None of those six seeds has a wrong gone report. At a duty cycle of 0.01, 36 directed runs took 408 s on average instead of 659 s, and at a loss of 60%, 40 took 200 s instead of 416 s before the queries.
+- **Tests:** `tests/field_faults/test_key_splits.py`.
+- **Open:** A late revocation still cuts the mesh for 20 to 60 s a hop, and for up to 8 minutes in all in a canyon on two clocks. `test_shutdown_is_reported_within_two_minutes_across_a_late_revocation` is expected to fail.
