@@ -444,7 +444,8 @@ class Presence:
             and cell.value != held.value
             and not is_urgent(cell)
         ):
-            self._min_proofs_us[address, kind] = self.jumped_us
+            key = address, kind
+            self._min_proofs_us[key] = max(self._min_proofs_us.get(key, 0), self.jumped_us)
             self._revoke_proof(cell)
 
     def _revoke_proof(self, cell: Cell) -> None:
