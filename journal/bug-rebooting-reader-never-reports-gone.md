@@ -16,3 +16,7 @@ We tried to count it: after 15 minutes off by the mesh clock, an owner without e
 and one that then booted out of range reported two running nodes gone, one of them 137 s after it had heard it. `catching_up` is the right answer until a neighbour can say that it has itself waited 15 minutes, which no frame says.
 
 **Test.** `test_boots_shorter_than_the_catch_up_time_count_toward_the_timeout`.
+
+**Also open: a rollback that the reader cannot notice** (fault search, 2003214). The old disk continues its stored silence, although the lost one had heard the owner since, so the report comes up to 10 minutes early.
+We tried to restart the silences at the reader's own `LOSS`, but no node held a write of the lost disk, so it never published one. Not storing silences would bring the first bug back.
+Test: `test_rolled_back_reader_reports_no_owner_that_its_lost_disk_had_heard`.

@@ -43,6 +43,23 @@ def test_restart_does_not_renew_the_timeout_of_a_dead_radio(start_mesh, restart_
     assert mesh.finish().violations == []
 
 
+@expect_miss("journal/bug-rebooting-reader-never-reports-gone.md")
+def test_rolled_back_reader_reports_no_owner_that_its_lost_disk_had_heard(start_mesh):
+    """No node has a write of the lost disk, so the reader cannot notice the rollback."""
+    mesh = start_mesh(duration_s=2000)
+    mesh.apply_action("quiet")
+    mesh.apply_action("partition", ["ana"])
+    mesh.advance(600)
+    mesh.apply_action("snapshot", ["ben"])
+    mesh.apply_action("partition", ["ana", "ben"])
+    mesh.wait_until(lambda: mesh.get_owner("ben", "ana").last_heard_age_us < 10 * SECOND_US, 120)
+    restart_node(mesh, "ben", "restore")
+    mesh.apply_action("heal", ["ben"])
+    wait_s = measure_wait_s(mesh, lambda: get_state(mesh) is OwnerState.GONE, 960, 10)
+    assert {each.kind for each in mesh.finish().violations} <= {"false_gone"}
+    check_limit([870 - wait_s], 0, 600)
+
+
 def test_evidence_just_before_a_crash_outranks_the_stored_silence(start_mesh):
     mesh = start_mesh(duration_s=1700)
     mesh.apply_action("partition", ["ana"])
