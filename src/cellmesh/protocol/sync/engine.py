@@ -214,7 +214,8 @@ class Gossip:
             if not state.directory.is_revoked(address):
                 self._discovery.note_sender(address, now_us)
         if (frame := self._framer.open_payload(request_us, payload)) is None:
-            self._announcer.receive_refused_frame(payload, request_us, now_us)
+            margin_db = rssi_dbm - radio.sensitivity_dbm
+            self._announcer.receive_refused_frame(payload, margin_db, request_us, now_us)
             if not self._clock.is_set:  # A mesh is running, and this wall clock may be wrong.
                 max_listen_us = self._listen_us + MAX_LISTEN_LAPS * self.grid.turn_interval_us
                 self._review_us = min(now_us + self._listen_us, max_listen_us)
@@ -548,7 +549,12 @@ class Gossip:
         return not self._context.is_repeater and self._backbone.needs_recruitment(now_us)
 
     def _needs_own_report(self, now_us: int) -> bool:
-        """A radio that relays also reports while no relay is known to receive its turns."""
+        """A radio that relays also reports while no relay is known to receive its turns.
+
+        So does any relay that stops, until another has its notice.
+        """
+        if self._state.is_ended and self.notices.has_unrelayed_notices(now_us):
+            return True
         return self._needs_recruiting_report(now_us) or (
             not self._context.is_repeater
             and (

@@ -34,6 +34,7 @@ from cellmesh.protocol.sync.fragments import Fragmenter
 from cellmesh.protocol.sync.framing import Frame
 from cellmesh.protocol.sync.index import list_topics
 from cellmesh.protocol.sync.liveness import Liveness
+from cellmesh.protocol.sync.missed_changes import list_missed_changes
 from cellmesh.protocol.sync.queue import (
     FRESH_ROUNDS,
     URGENT_EXPOSURE,
@@ -77,6 +78,7 @@ OVERDUE_SHARE = 0.15  # Of any turn: the most that overdue evidence takes ahead 
 # Shares of the room that is left, while rows are due. They are also the least that repair gets.
 MAIL_ANSWER_SHARE = 0.8
 CELL_ANSWER_SHARE = 0.35
+MAX_IDLE_CELL_COUNT = 2  # Of waiting answers. With more, summaries would only add to them.
 REQUEST_SHARE = 0.4
 EARLY_SUMMARY_SCORE = 3  # Of the cells in a backlog. At 1, nearly every turn has their summary.
 # Among many relays, answers that displace rows spend a budget. A heal fits into its capacity, and a
@@ -84,6 +86,7 @@ EARLY_SUMMARY_SCORE = 3  # Of the cells in a backlog. At 1, nearly every turn ha
 ANSWER_RATE_SHARE = 0.22  # Of each turn.
 ANSWER_CAPACITY_TURNS = 3.0
 MAX_PARALLEL_DEMAND = 0.3  # One answer of a near repeater then stops the others.
+IDENTITY_INTERVAL_LAPS = 4  # Between two answers with it. It takes 40% of a turn.
 MAX_HEADER_COUNT = 8  # With an answer.
 PUSHED_HEADER_SHARE = 0.5  # Of the pushes, for each further header.
 REPAIR_FIRST_SHARE = 0.15  # Of the turns: those in which repair precedes the pushed records.
@@ -123,6 +126,7 @@ class Relay:
         self._readers: dict[int, tuple[int, int]] = {}  # By address: the boot's id, and when heard.
         self._topics_us: dict[int, int] = {}  # When this relay last heard a reader of each.
         self._sent_turns: deque[tuple[int, list[Key]]] = deque(maxlen=grid.colour_count)
+        self._identities_sent_us: dict[int, int] = {}  # By walk-in, on the mesh clock.
         self._own_queued_us: dict[Key, int] = {}
         self._end_repeats_us: dict[Cell, int] = {}
         self._end_exposures: dict[Record, float] = {}  # Of each of those, before its last repeat.
@@ -172,6 +176,9 @@ class Relay:
         if is_returned:
             self.rows.note_returned_reader(now_us)
             self._repair.cursor.note_return()
+        if not self.queue.has_parallel_paths():  # A backlog delays the summaries that show them.
+            for cell in list_missed_changes(self._grid, self._state, sender, now_us):
+                self.queue.request_record(cell, 1, now_us)
         if (member := self._state.directory.get_member(sender)) is None:
             return
         for topic in map_recipient_names(self._context.network, member):
@@ -410,10 +417,16 @@ class Relay:
         are_answers_first = self.is_leaf or rng.random() > REPAIR_FIRST_SHARE
         mail = [item for item in answers if not isinstance(item.record, Cell)]
         cells = [item for item in answers if isinstance(item.record, Cell)]
-        classes = [(mail, MAIL_ANSWER_SHARE), (cells, CELL_ANSWER_SHARE)]
+        # On a single path no other relay sends a cell, and a long one needs whole turns.
+        is_single_path = not self.queue.has_parallel_paths()
+        cell_share = MAIL_ANSWER_SHARE if is_single_path else CELL_ANSWER_SHARE
+        cell_count = sum(item.demand > 0 or not item.is_sent for item in cells)
+        has_cell_backlog = is_single_path and cell_count > MAX_IDLE_CELL_COUNT
+        classes = [(mail, MAIL_ANSWER_SHARE), (cells, cell_share)]
         if rng.random() < CELL_ANSWER_SHARE:
             classes.reverse()
-        if mail and self._grid.is_small and not self.is_leaf:  # A call or a cell may be missing.
+        # A call or a cell may be missing.
+        if mail and self._grid.is_small and not (self.is_leaf or has_cell_backlog):
             repair.summarizer.add_summaries(body, [CELLS_TOPIC], 1, EARLY_SUMMARY_SCORE, now_us)
         if are_answers_first:
             self._add_answers(body, classes, due_bits)
@@ -421,7 +434,8 @@ class Relay:
             body, int(body.free_bits * (1 - REQUEST_SHARE)) if due_bits else 0, now_us
         )
         repair.summarizer.add_splits(body, int(body.free_bits * (1 - REQUEST_SHARE)))
-        if are_answers_first and (self.is_leaf or any(item.demand > 0 for item in mail[1:])):
+        has_backlog = has_cell_backlog or any(item.demand > 0 for item in mail[1:])
+        if are_answers_first and (self.is_leaf or has_backlog):
             return
         summary_count, min_score = (IDLE_SUMMARY_COUNT, IDLE_SUMMARY_SCORE) if is_idle else (1, 1.0)
         # Under a legal limit a repeater never has spare airtime, but one summary adds little.
@@ -437,7 +451,6 @@ class Relay:
         if repair.has_lossy_peer and not answers and rng.random() < LOSSY_SUMMARY_SHARE:
             repair.summarizer.add_summaries(body, [ALL_TOPIC], 1, 0, now_us)
         repair.summarizer.add_summaries(body, topics, summary_count, min_score, now_us)
-        is_single_path = not self.queue.has_parallel_paths()
         sweep_share = (1 if is_idle else 0.25) / (1 + self._relay_count)
         if is_single_path and repair.cursor.due_pass_count and not answers:
             sweep_share = max(sweep_share, DUE_SWEEP_SHARE)
@@ -545,10 +558,20 @@ class Relay:
             if is_present or not body.add_item(update, purpose, reserved_bits):
                 return
 
-    def _attach_identity(self, body: FrameBody, update: Update) -> tuple[Update, ...]:
-        """A reader shows an urgent message at once, under a placeholder if it lacks the name."""
+    def _attach_identity(
+        self, body: FrameBody, update: Update, is_answer: bool = False
+    ) -> tuple[Update, ...]:
+        """A reader shows a channel's or an urgent message at once, if need be under a placeholder.
+
+        One that has missed a message may well have missed the name.
+        """
         record = update.content
-        if not (isinstance(record, Message) and record.is_urgent and record.body is not None):
+        if not isinstance(record, Message) or record.body is None:
+            return ()
+        interval_us = IDENTITY_INTERVAL_LAPS * self._grid.turn_interval_us
+        sent_us = self._identities_sent_us.get(record.owner, DISTANT_PAST_US)
+        is_due = is_answer and body.origin.time_us > sent_us + interval_us
+        if not (record.is_urgent or (is_due and not is_direct(record.recipient))):
             return ()
         identity = self._state.store.cells[MEMBER][record.owner]
         updates = (each for each in body.items if isinstance(each, Update))
@@ -573,9 +596,11 @@ class Relay:
             item_purpose = None if item.is_pushed else purpose
             if any(
                 body.add_item(each, item_purpose, item_reserve_bits)
-                for each in (*self._attach_identity(body, update), update)
+                for each in (*self._attach_identity(body, update, item_purpose is not None), update)
             ):
                 item.offset = 0
+                if body.items[-1] != update:  # It has the identity.
+                    self._identities_sent_us[item.record.owner] = body.origin.time_us
                 self.queue.note_send(item, 1)
                 if isinstance(item.record, Message):
                     self._add_headers(body, item.record, item_purpose, item_reserve_bits)

@@ -3,12 +3,14 @@
 from functools import cached_property
 from itertools import takewhile
 
+from cellmesh.protocol.context import DISTANT_PAST_US
+from cellmesh.protocol.core.presence import SHUTDOWN_NOTICE_US
 from cellmesh.protocol.core.recipients import is_direct
-from cellmesh.protocol.core.records import Key, Message, Record
+from cellmesh.protocol.core.records import Cell, Key, Message, Record, is_end
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.sync.limited.queue import LimitedQueue
 from cellmesh.protocol.sync.queue import QueuedItem
-from cellmesh.protocol.sync.relay import Relay, create_update, list_linked_headers
+from cellmesh.protocol.sync.relay import CELL_EXPOSURE, Relay, create_update, list_linked_headers
 from cellmesh.protocol.sync.row_selection import MIN_ROW_SIZE_BITS
 from cellmesh.protocol.wire.frame_codec import FrameBody
 from cellmesh.protocol.wire.frames import ROW_TOPICS, Update
@@ -22,11 +24,25 @@ class LimitedRelay(Relay):
     queue_type = LimitedQueue
     queue: LimitedQueue
     own_retry_laps = 3
+    last_positions = frozenset[Cell]()  # Those that it has queued since a neighbour last returned.
 
     @cached_property
     def _sent_keys(self) -> dict[int, set[Key]]:
         """By sender: the messages of its ring whose body this relay has sent."""
         return {}
+
+    def push_record(self, record: Record, now_us: int) -> None:
+        """Readers need a shutdown notice sooner than a sweep brings it, so it counts as a call."""
+        super().push_record(record, now_us)
+        created_us = self._state.store.get_created_us(record) if is_end(record) else DISTANT_PAST_US
+        if now_us < created_us + SHUTDOWN_NOTICE_US:
+            self.queue.mark_urgent(record.key)
+
+    def push_last_positions(self, cells: list[Cell], now_us: int) -> None:
+        for cell in cells:
+            if cell not in self.last_positions:
+                self.queue.push_record(cell, CELL_EXPOSURE, now_us, now_us)
+        self.last_positions = frozenset(cells)
 
     def count_item_bits(self, body: FrameBody, item: QueuedItem) -> int:
         return body.count_bits(self._create_update(body, item.record))
@@ -39,7 +55,7 @@ class LimitedRelay(Relay):
         blocked_owners = set()  # A later message would only make its readers request.
         for item in items:
             is_message = isinstance(item.record, Message)
-            if is_message and item.record.owner in blocked_owners:
+            if item.record.key in keys or (is_message and item.record.owner in blocked_owners):
                 continue
             if self._add_record(body, item):
                 self.queue.note_sent_item(item, now_us)
@@ -73,8 +89,10 @@ class LimitedRelay(Relay):
         purpose = None if item.is_pushed else Purpose.REPAIR
         if any(body.add_item(x, purpose) for x in (*self._attach_identity(body, update), update)):
             item.offset, share = 0, 1.0
-        elif self._is_long(body, update) and (
-            fragment := self._fragmenter.add_fragment(body, update, item.offset, purpose)
+        elif (
+            self._is_long(body, update)
+            and body.free_bits > HEADROOM_BITS
+            and (fragment := self._fragmenter.add_fragment(body, update, item.offset, purpose))
         ):
             item.offset = (fragment.offset + len(fragment.data)) % fragment.size_bytes
             share = len(fragment.data) / fragment.size_bytes
