@@ -39,3 +39,8 @@ We kept the window. These runs are too few to show its gain, which rests on the 
 
 **What stands in the way.** The remaining reports of `churn` are at readers that are cut off during its 25% loss, with evidence that is already 510 s old. There, repair for wiped and returned radios takes 22 to 36 bytes of a turn, and rows
 fall from 65 bytes to between 13 and 37. A reader has a mean of 3 owners over 420 s, and each of the 54 partitions samples that.
+
+## The price in positions
+
+`millbrook`'s position p95, as the mean of seeds 1 to 4: 213 s before, 228 s with the second rules, and 218 s without the early vouching. A vouched set displaces up to three repeated fixes, and about one report in six has one.
+We kept it, because it is what lowers the old evidence. One report in fifteen also vouched for a repeater, needlessly: only sets date those, and a set is 3 to 6 minutes old. That now waits 7 minutes.

@@ -141,7 +141,7 @@ class FrameDispatcher:
             if self._is_local_turn(sender):
                 self._uplink.voucher.note_neighbour(sender)
             elif sender in self._grid.initial_colours:
-                self._uplink.voucher.note_repeater(sender)
+                self._uplink.voucher.note_repeater(sender, now_us)
             else:
                 self._uplink.voucher.note_relayed_evidence(sender, origin.time_us)
             self._uplink.admission.note_turn(Congestion in map(type, frame.items))

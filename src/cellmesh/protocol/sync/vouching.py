@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
+from cellmesh.protocol.context import NodeContext
 from cellmesh.protocol.core.clock import MeshClock
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US, Presence
 from cellmesh.protocol.core.rows import TICK_US, Form, Row
@@ -31,10 +31,10 @@ class Voucher:
         """Take a frame outside the turns, before its evidence is merged."""
         self._relayed_us.setdefault(address, self._heard_us[address])
 
-    def note_repeater(self, address: int) -> None:
+    def note_repeater(self, address: int, now_us: int) -> None:
         """Take a repeater's turn, which may reach no other. Only an omission shows that."""
         self._repeaters.add(address)
-        self._relayed_us.setdefault(address, DISTANT_PAST_US)
+        self._relayed_us.setdefault(address, now_us)
 
     def receive_vouched_set(self, item: LivenessSet, now_us: int) -> list[Row]:
         """Take a set outside the turns, before it is merged; return the heartbeats to pass on.
@@ -118,7 +118,9 @@ class Voucher:
     def _is_stale(self, address: int, now_us: int) -> bool:
         """Without an omission, the evidence may be on its way, also for some time after a boot."""
         relayed_us = self._relayed_us[address]
-        if address in self._omitted_addresses and relayed_us < now_us - OMITTED_AGE_US:
+        # A distant relay often omits a repeater, of which other turns have no rows.
+        age_us = STALE_AGE_US if address in self._repeaters else OMITTED_AGE_US
+        if address in self._omitted_addresses and relayed_us < now_us - age_us:
             times_us = self._vouched_us.get(address, ())
             if sum(each > now_us - MIN_GAIN_US for each in times_us) < MAX_EARLY_COUNT:
                 return True
