@@ -15,9 +15,10 @@ We logged every frame with the notice, and its receivers, in 24 of those seeds a
 | Radios held it, but all their windows collided with a backlog | 1000620, 1002213 |
 | It waited among a relay's messages, once for 65 s | 1001043, 1002890 |
 | A stopping relay's turns were full of other nodes' calls | 1003001 |
+| A stopping relay left its report slot silent, or sent an empty probe in it | 1003001, 2000399 |
 | Every second report had the reservation first, and then no room for the notice. That was the only frame to get through | Benchmark seeds 350015, 350044 |
 
-The script's late stop was no regression of a rule: in 1,080 such stops on 18 seeds, 2 were late before the fix. So any change that redraws collisions fails it about one time in nine.
+The script's late stop was no regression of a rule: in 1,080 such stops on 18 seeds, 2 were late before the fix. So a change that redraws collisions failed it about one time in nine.
 
 ## Fix
 
@@ -41,8 +42,10 @@ of the owner does not report it in 120 s. *Mixed* stops one node, a quarter or 6
 | Before | 21 | 41 |
 | Idle turns, priority at relays, no echo from a stopping relay, pushes of new relays | 3 | 8 |
 | Also the notice first in every report, and a busy turn for an unheard own notice | | 4 |
+| Also the rules for larger meshes below, and a relay's own report slot | 1 | 8, of which no reader had 7 |
 
-The rules of each row were measured only together. Reports with a missing last write stayed at 28% in the groups (304 and 303).
+The rules of each row were measured only together, and 4 against 8 is within the scatter of six late groups. We designed them on these seeds. On fresh ones, the fault search had `late_gone` in 16 of 4,457 seeds
+with the third row's rules, against 35 of 4,441 before. Reports with a missing last write went from 304 to 315 in the groups. After a burst, the messages delivered in those 120 s fell by 4% if one node stops, and by 19% if a group does.
 
 In meshes of 30 to 70 nodes (2,364 stops in 90 groups, seeds from 352000), dozens of notices compete. The frames then kept repeating those that most nodes had, a relay's repeat after 40 s started again at the first ones,
 and the few survivors sent as seldom as if all were running.
@@ -58,8 +61,8 @@ Part of the rise in missing writes is stops that were not reported at all before
 
 ## Open
 
-Of the fault search's 35 seeds, 10 still failed before the last row's rules, all with 39 to 80 nodes. Any change redraws their collisions, so that overstates the gain. In them, 25 to 55 nodes stop at once, or radios' turns collide throughout
-in a mesh with 16 to 19 relays. Thirty seconds have about 40 slots, so some owners' frames all collide, and 50 notices fill seven turns at each hop.
+Of the fault search's 35 seeds, 11 still failed before the last row's rules, all with 39 to 80 nodes, and 6 of its next 16 with them. Any change redraws their collisions, so that overstates the gain. In most of the 11, 18 to 55 nodes are off, or the turns of
+many relaying radios collide throughout. Thirty seconds have about 40 slots, so some owners' frames all collide, and 50 notices fill seven turns at each hop.
 If three quarters of 100 radios stop, 14% of the pairs are late (32% before): `test_stop_of_three_quarters_of_a_hundred_radios_is_reported_in_two_minutes` is the expected failure.
 A set of stopped addresses would take a few bits for each, but it names no last write, and needs a rule for which boot it ends. We did not try it.
 

@@ -198,6 +198,8 @@ We therefore replayed the new wrong answers with the same faults and other seeds
 | 52188 (883c7e25, no `--roster`) | `late_gone` | The other repeater missed all four last frames of a stopping one. Five radios had the notice, and it got none for 190 s, under a backlog of messages | 0 of 3 / 0 of 3 |
 | 52233 (the same) | `false_gone` | Revocations in two partitions, one by a wiped radio without a clock. A repeater accepted none of the 39 frames that it heard from it in 10 minutes | 0 of 3 / 0 of 3 |
 
+82094 passes since [notices use idle turns](shutdown-notice-spread.md). 52188 no longer replayed before that.
+
 No replay shows a regression, but so few would miss a doubled rate. Outside the 1% limit, `tiny` seeds with a wrong answer went from 2 to 6.
 Not traced, and not replayed on the old version: the gap notices of 81030 and 81211, and the `late_gone` of 81117 and 81186 at the 1% limit.
 Most of the traced ones follow a revocation, so [the time to agree on a key](key-announcements.md) is the place to start.
