@@ -245,4 +245,4 @@ Of 4,457 other seeds outside duty limits, on a commit that had most of them and 
 | `acknowledged_write_lost`, `later_write_displaced` | 6, 3 | 4, 6 | No message any more. One call, [now fixed](bug-earlier-write-wins-after-lost-disk.md#a-clear-took-the-cell-of-a-later-call). The others are cells of a lost disk without a wall clock, on a mesh clock that led, or within 15 s |
 | `late_mark_missing` | 0 | 0 | A seeded test showed one: a lost disk's message came unmarked after a notice from number 0, at a reader without a delivery (`test_lost_disks_message_is_marked_after_a_notice_that_includes_earlier_sessions`) |
 | `unwritten_value` | 2 | 4 | [A moved place](bug-wiped-owner-replaces-place.md) |
-| `held_message_withheld` | 5 | 15 | In the five that we read, a reader's requests had no answer for over 20 minutes |
+| `held_message_withheld` | 5 | 15 | In five, a running sender's messages were requested for over 20 minutes. In two, [the reader relied on a sender that lacked them](bug-reader-trusts-sender-for-ever.md). The others are not traced |

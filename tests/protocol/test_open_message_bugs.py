@@ -134,3 +134,31 @@ def test_sender_claims_no_predecessor_that_an_earlier_loss_cell_has_evicted(ana,
     ben.receive_all(ana)
     entries = ben.wait_with_relay(ridge, GAP_TIMEOUT_S, [ana])
     assert [each.split()[0] for each in entries if each != "reset"] == ["gap", "retained"]
+
+
+def test_reader_stops_waiting_for_a_claim_that_its_sender_never_withdraws(ana, ben, ridge):
+    """The sender never hears the first disk's message, which would disprove its claim."""
+    _, second = (ana.send_acknowledged_message("ben", text) for text in ("first", "second"))
+    ana.wipe().send_acknowledged_message("cho", "kept")
+    ana.restart(ana.take_snapshot() | {RESTORED_KEY: msgspec.msgpack.encode(True)})
+    ben.merge_records(ana.get_cell(ana, LOSS), second)
+    assert ben.wait_with_relay(ridge, 880, [ana]) == []
+    assert ben.wait_with_relay(ridge, 60, [ana])[-1] == "second"
+
+
+def test_loss_cell_follows_a_restamped_message_whose_predecessor_is_evicted(ana, ben, ridge):
+    """The lost disk's clock was ahead, so its ring has evicted the restored disk's message."""
+    ana.send_acknowledged_message("cho", "common")
+    snapshot = ana.take_snapshot()
+    ana.wall_clock_error_s = 3600
+    ana.restart()
+    lost = [ana.send_acknowledged_message("cho", "lost") for _ in range(RING_SIZE + 2)]
+    ana.wall_clock_error_s = 0
+    ana.restart(snapshot).send_acknowledged_message("cho", "evicted")
+    ana.restart().merge_records(lost[-1])
+    ana.timeline.advance(7200)
+    ana.boot(is_clock_set=False)
+    blocked = ana.send_message("ben", "blocked")
+    ana.state.note_clock(None, ana.now_us)
+    ben.merge_records(ana.get_cell(ana, LOSS), ana.state.store.get_record(blocked.key))
+    assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S, [ana])[-1].startswith("blocked")

@@ -175,10 +175,11 @@ class GapPolicy:
         groups: dict[int | None, set[int]] = {}
         for session_id, number in sorted(links):
             groups.setdefault(session_id if is_ambiguous else None, set()).add(number)
-        requests = [
-            MissingMessages(sender, tuple(sorted(numbers)[-RING_SIZE:]), session_id)
-            for session_id, numbers in groups.items()
-        ]
+        # Two branches can exceed a ring. A hole that is never requested gets no gap notice either.
+        awaited_numbers, requests = {hole.link[1] for hole in holes}, []
+        for session_id, numbers in groups.items():
+            kept = sorted(numbers, key=lambda each: (each in awaited_numbers, each))[-RING_SIZE:]
+            requests.append(MissingMessages(sender, tuple(sorted(kept)), session_id))
         if self._directory.get_member(sender) is None and any(map(inbox.is_addressed, blocked)):
             requests.append(MissingMessages(sender, IDENTITY_NUMBERS, None))
         return requests
@@ -279,9 +280,12 @@ class GapPolicy:
             2 * presence.catch_up_us, GONE_TIMEOUT_US
         )
         is_own_send = not hole.is_recovered and (loss is None or loss.stamp < hole.message.stamp)
-        if is_sender_heard and (is_own_send or self._is_intact(hole)):
+        if is_sender_heard and is_own_send:
             self._supplied_us[sender] = now_us
             return False  # The sender holds it, or will say that it has lost a disk.
+        # A sender withdraws a wrong claim only once it has recovered `hole.message`.
+        if is_sender_heard and now_us < since_us + GONE_TIMEOUT_US and self._is_intact(hole):
+            return False
         # The relays may have got it since an earlier request, and this reader missed the answer.
         is_lacked = (sender, hole.link) in self._lacked_holes
         if hole.link == hole.message.link and hole.message.body is not None:  # It has no text.

@@ -301,6 +301,7 @@ class NodeState:
             self._outbox.note_clock(now_us)
             if (loss_stamp := self._outbox.take_restore_bound(now_us)) is not None:
                 self._write_loss(loss_stamp, now_us)
+            self._report_evictions(now_us)
             self._update_unacknowledged()
         return jump_us
 
