@@ -101,3 +101,29 @@ There the limit is airtime. A radio may send for 10% of the time, and a spent on
 must pass on over 500 messages. At five in a turn and no loss, that is 20 minutes. Of all turns' bits, 29% were new to a receiver. More needs a shorter header or more airtime, not another order.
 
 In seeds 9106364 and 9102990 of `--fire-day --roster`, radios still recruit each other faster than leases end: see [that bug](bug-radios-crowd-out-repeaters.md#open).
+
+## A second attempt
+
+Each variant was forked from one simulation at the end of the faults, on 8 to 11 hard seeds of 20 to 70 nodes. The figures are missing pairs after 300 s of quiet, as the geometric mean without and with the change.
+
+| Change | Messages | Text cells | Kept |
+|---|---|---|---|
+| Radios that hear each other's reservations divide the window. Up to ten had sent in each, since any echo resets the backoff | 73, 25 | 67, 40 | Yes |
+| Requested cells get as much of a turn as mail, and displace summaries | 35, 21 | 81, 54 | Yes. Rows: 204, 231 |
+| A third of the estimated interference while the repeater's turns are full | 25, 25 | 40, 53 | No |
+| No such estimate and no failure count at all, on links above 2 dB | 50, 31 | 134, 139 | No: an upper bound, which would strand weak radios |
+| Recruiting costs more for each relaying radio nearby | 50, 50 | 134, 150 | No |
+| Radios offer no stale rows, and no node compares rows during a backlog | 31, 35 | 81, 81 | No |
+| Radios avoid the repeaters' colours, which are mentioned more often | 14, 19 | 73, 83 | No, although it gained after 1,200 s |
+| A link below the sensitivity costs far more | 2.1, 2.7 | 4.9, 6.2 | No |
+
+One seed decides much of the first row. So recruitment is not what limits these meshes, as we had thought.
+
+**The limit.** Two kinds of stall remain in the traces.
+
+- A canyon of 50 nodes has turns of 78 bytes, and each inner repeater one in 14 s, since it shares eight colours with two repeaters on either side and their radios.
+  Routes, liveness and acknowledgements take half of that. So a hop carries under 3 bytes a second, and a ring of short messages needs a quarter of an hour.
+- A group's only link delivers 10 to 20% of the frames, and its radio has no airtime left. About four of its turns then arrive in five minutes.
+
+**The fault search,** on about 4,450 fresh seeds outside duty cycle limits, had stalls in 34 of 300 medium cases before. With the first row and [the rules against luck](bug-repair-waits-for-luck.md), it had 19 of 316.
+In small and tiny ones the count rose from 5 to 16. Lost messages that wait for a holder fell from 9 to under 4 at the same time, so some may only have changed their kind.

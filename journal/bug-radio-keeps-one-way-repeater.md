@@ -33,4 +33,6 @@ its estimate of the interference has decayed from 12 to about 7 dB. A short mess
 
 **Wrong guess:** that fragments leave the route no room. With the route ahead of the entries, 12 seeds took 260 to 670 s, against 240 to 630 s. That was not kept.
 
+With [erasure-coded fragments](erasure-coded-fragments.md), 12 seeds take 91 to 146 s. A steeper cost of one-way links gave 83 to 145 s, and was not kept.
+
 Test: `test_long_message_passes_one_way_repeaters_within_two_minutes_of_an_outage`, an expected failure.

@@ -19,6 +19,6 @@ Under a lasting overload the recruitment outruns the leases. In seed 9106364 of 
 Ten radios relayed, at margins of 12 to 68 dB from it. Seed 9102990 has 22 such radios beside six repeaters, which is the cause of its collisions that we had not found.
 
 A radio cannot tell a collision from a bad link. Full turns have no room for the echo of its report, so it estimates 3 to 11 dB of interference. A radio that shares the repeater's colour
-takes that link for a one-way link. Both make it recruit a neighbour. Not tried: count only a liveness set that omits the radio, as in a dense mesh, while the turns are full of records.
+takes that link for a one-way link. Both make it recruit a neighbour. Even without that estimate, [a backlog drains little faster](backlogs-in-small-meshes.md#a-second-attempt).
 
 Tests: the first two of `tests/field_faults/test_open_message_stalls.py`, which are expected failures.
