@@ -1,7 +1,7 @@
 """Places and roster changes in a large mesh: long records that every member needs.
 
-As fragments they rarely get through a load, because each relay captures other parts, and all start
-with the same one. So they travel whole, within budgets. See journal/places.md.
+As fragments beside other items they need many turns under a load. So they travel whole, within
+budgets. See journal/places.md.
 """
 
 from cellmesh.protocol.access.slots import SlotGrid, SlotKind
