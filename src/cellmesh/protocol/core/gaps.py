@@ -177,9 +177,9 @@ class GapPolicy:
             groups.setdefault(session_id if is_ambiguous else None, set()).add(number)
         # Two branches can exceed a ring. A hole that is never requested gets no gap notice either.
         awaited_numbers, requests = {hole.link[1] for hole in holes}, []
-        for session_id, numbers in groups.items():
+        for named_id, numbers in groups.items():
             kept = sorted(numbers, key=lambda each: (each in awaited_numbers, each))[-RING_SIZE:]
-            requests.append(MissingMessages(sender, tuple(sorted(kept)), session_id))
+            requests.append(MissingMessages(sender, tuple(sorted(kept)), named_id))
         if self._directory.get_member(sender) is None and any(map(inbox.is_addressed, blocked)):
             requests.append(MissingMessages(sender, IDENTITY_NUMBERS, None))
         return requests
