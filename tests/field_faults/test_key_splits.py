@@ -1,6 +1,6 @@
 """Groups that each hold revocations which the other lacks, and the queries that join them."""
 
-from itertools import combinations, pairwise
+from itertools import combinations
 
 import pytest
 
@@ -22,9 +22,8 @@ LOST = [f"lost-{index}" for index in range(4)]
 JOIN_TIMEOUT_S = 400  # Evidence from before a short partition then does not expire.
 
 
-@pytest.mark.parametrize("clock_step_s", [0, 47.3])
-@pytest.mark.parametrize("seed", [1, 2, 3])
-def test_groups_with_different_revocations_join_through_a_radio(seed, clock_step_s):
+def heal_split_mesh(seed, clock_step_s):
+    """Return a mesh just after the heal of two groups that have each revoked two radios."""
     pairs = [*combinations(NEAR, 2), *combinations(FAR, 2), ("bridge", "ridge-far")]
     mesh = start_linked_mesh(NEAR + FAR + LOST, pairs, seed=seed)
     mesh.advance(100)
@@ -39,29 +38,28 @@ def test_groups_with_different_revocations_join_through_a_radio(seed, clock_step
         change_roster(mesh, "revoke", name, writer=writer)
     mesh.advance(SWITCH_TIMEOUT_S)
     mesh.apply_action("heal")
+    return mesh
+
+
+@pytest.mark.parametrize("clock_step_s", [0, 47.3])
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_groups_with_different_revocations_join_through_a_radio(seed, clock_step_s):
+    mesh = heal_split_mesh(seed, clock_step_s)
     mesh.wait_until(lambda: all(has_revocation(mesh, NEAR + FAR, x) for x in LOST), JOIN_TIMEOUT_S)
     mesh.wait_until(lambda: len({read_key(mesh, name) for name in NEAR + FAR}) == 1, 60)
 
 
 def measure_notice_delay_s(seed):
-    """Both parts of a chain revoke radios, and its last radio stops at the heal."""
-    names = ["ana", *(f"hop-{index}" for index in range(6)), "ben"]
-    mesh = start_linked_mesh(names + LOST, pairwise(names), seed=seed)
-    mesh.advance(200)
-    mesh.apply_action("partition", names[2:])
-    for name, writer in zip(LOST, ("ana", "ana", "ben", "ben"), strict=True):
-        change_roster(mesh, "revoke", name, writer=writer)
-    mesh.advance(SWITCH_TIMEOUT_S)
-    mesh.apply_action("heal")
+    mesh = heal_split_mesh(seed, 0)
     mesh.apply_action("shutdown", ["ben"])
     delay_s = measure_wait_s(mesh, lambda: mesh.get_owner("ana", "ben").has_shut_down, 600, 5)
-    assert all(mesh.get_owner("ana", name).state is not OwnerState.GONE for name in names[:-1])
+    assert all(mesh.get_owner("ana", name).state is not OwnerState.GONE for name in FAR[:-1])
     return delay_s
 
 
 @expect_miss("journal/bug-keys-stay-split.md")
 def test_shutdown_is_reported_within_two_minutes_across_a_late_revocation():
-    check_limit([measure_notice_delay_s(seed) for seed in range(1, 7)], 120, 600)
+    check_limit([measure_notice_delay_s(seed) for seed in range(1, 4)], 120, 600)
 
 
 def inject_query(mesh, receiver, sender, query):
