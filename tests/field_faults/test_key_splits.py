@@ -8,6 +8,7 @@ from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.sync.key_answers import BURST_TURN_COUNT, LAPS_PER_TURN
 from cellmesh.protocol.wire.envelope import Header, open_frame, seal_frame
 from cellmesh.protocol.wire.key_query_codec import (
+    CHECK_COUNT,
     QUERY_SIZE_BYTES,
     KeyQuery,
     decode_query,
@@ -47,6 +48,21 @@ def test_groups_with_different_revocations_join_through_a_radio(seed, clock_step
     mesh = heal_split_mesh(seed, clock_step_s)
     mesh.wait_until(lambda: all(has_revocation(mesh, NEAR + FAR, x) for x in LOST), JOIN_TIMEOUT_S)
     mesh.wait_until(lambda: len({read_key(mesh, name) for name in NEAR + FAR}) == 1, 60)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_radios_join_although_a_query_names_only_some_of_their_revocations(seed):
+    writers = [f"crew-{index}" for index in range(CHECK_COUNT + 2)]
+    members, lost = ["ridge", *writers], [f"lost-{name}" for name in writers]
+    mesh = start_linked_mesh(members + lost, combinations(members, 2), seed=seed)
+    mesh.advance(70)
+    mesh.apply_action("crash", lost)
+    for writer, name in zip(writers, lost, strict=True):
+        mesh.apply_action("partition", [writer])
+        change_roster(mesh, "revoke", name, writer=writer)
+    mesh.advance(400)
+    mesh.apply_action("heal")
+    mesh.wait_until(lambda: len({read_key(mesh, name) for name in members}) == 1, JOIN_TIMEOUT_S)
 
 
 def measure_notice_delay_s(seed):
