@@ -4,9 +4,12 @@ import asyncio
 import socket
 import time
 
+import pytest
+
+from cellmesh.client.model import InboxMessage
 from cellmesh.gateways.bridge.bridge import SERVER_TIMEOUT_S
 from cellmesh.gateways.bridge.feed import HISTORY_SIZE
-from cellmesh.gateways.bridge.items import Outage
+from cellmesh.gateways.bridge.items import Entry, Outage
 from cellmesh.gateways.tak.connection import TakConnection
 from cellmesh.gateways.tak.parsing import get_timestamp
 from cellmesh.gateways.tak.replay import ReplayLog
@@ -79,6 +82,33 @@ def test_users_who_join_together_share_the_replays_of_a_full_history():
         replay_times_s += [now_s] * (replayed_items == items)
     assert event_count <= 5 * HISTORY_SIZE
     assert all(any(0 <= each - join_s <= 25 for each in replay_times_s) for join_s in range(60))
+
+
+@pytest.mark.parametrize("return_time_s", [2080, 3000])  # Its last report is current, or stale.
+def test_missed_urgent_message_does_not_wait_for_the_rate_limit(return_time_s):
+    def take_items(now_s):
+        return log.take_replay(now_s, now_s >= log.replay_time_s) + log.take_urgent_replay(now_s)
+
+    log = ReplayLog()
+    for index in range(HISTORY_SIZE):
+        log.record_item(Outage(index, 0), None)
+    for now_s in (0, 1000, 1030, 1060, 2000, 2030):
+        log.record_report("returning", 60, now_s)
+        take_items(now_s)
+    entries = [
+        Entry(InboxMessage(1, 0, text, "ana", 1, "#all", text, urgent=text == "mayday"))
+        for text in ("before", "mayday", "after")
+    ]
+    for entry in entries:
+        log.record_item(entry, None)
+    log.record_report("new", 60, return_time_s - 1)
+    assert len(take_items(return_time_s - 1)) > HISTORY_SIZE
+    log.record_report("returning", 60, return_time_s)
+    assert take_items(return_time_s) == entries[:2]
+    log.record_report("returning", 60, return_time_s + 1)
+    assert take_items(return_time_s + 1) == []
+    assert log.urgent_replay_time_s == return_time_s + 5
+    assert take_items(return_time_s + 25)[-3:] == entries
 
 
 def test_users_who_join_together_share_the_refreshes_of_a_large_mesh(stub_node):

@@ -132,7 +132,8 @@ class TakSession:
                 self._feed.set_record(record)
             self._bridge.confirm_items(items)
             outage_log.report_recovery()
-            due_time_s = min(self._replay_log.replay_time_s, self._refresh_time_s)
+            log = self._replay_log
+            due_time_s = min(log.replay_time_s, log.urgent_replay_time_s, self._refresh_time_s)
             timeout_s = min(PING_INTERVAL_S, due_time_s - time.monotonic())
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(max(0, timeout_s)):
@@ -158,6 +159,7 @@ class TakSession:
         has_entry = any(isinstance(item, Entry) for item in due_items)  # It must not overtake.
         is_replay = has_entry or now_s >= self._replay_log.replay_time_s
         replayed_items = self._replay_log.take_replay(now_s, is_replay)
+        replayed_items += self._replay_log.take_urgent_replay(now_s)
         due_items = list({each.key: each for each in replayed_items + due_items}.values())
         return sorted(due_items, key=lambda item: not isinstance(item, Alert))
 

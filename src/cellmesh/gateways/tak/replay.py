@@ -8,9 +8,10 @@ without end, at intervals that double. Clients keep one chat for each message ID
 
 import math
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-from cellmesh.gateways.bridge.items import Item
+from cellmesh.client.model import InboxMessage
+from cellmesh.gateways.bridge.items import Entry, Item
 
 REPEAT_COUNT = 2  # The connection may end again before the first repeat arrives.
 MIN_REPLAY_INTERVAL_S = 5  # One replay serves all users who have reported in this time.
@@ -18,6 +19,7 @@ MIN_USER_LIFETIME_S = 60
 FIRST_BACKOFF_INTERVAL_S = 15
 # Every user gets what is repeated for one, and a call for help behind it. This is about 130 kbit/s.
 MAX_REPEAT_RATE_HZ = 20
+MAX_URGENT_REPLAY_COUNT = MAX_REPEAT_RATE_HZ * MIN_REPLAY_INTERVAL_S
 
 
 @dataclass(slots=True)
@@ -42,6 +44,8 @@ class _Change:
 class _User:
     deadline_s: float  # When its last report goes stale.
     replay_indexes: deque[int]  # The log's next index at each of its last replays.
+    # The same, but neither an absence nor the first report adds a 0 to it.
+    served_indexes: deque[int] = field(default_factory=lambda: deque(maxlen=REPEAT_COUNT))
 
 
 class ReplayLog:
@@ -54,6 +58,9 @@ class ReplayLog:
         self._reported_uids: set[str] = set()  # Since the last replay.
         self._min_replay_time_s = -math.inf
         self._rate_limit_end_s = -math.inf  # It holds for new users too.
+        self._last_urgent_index = -1
+        self._urgent_start_index: int | None = None  # Of the urgent replay that is waiting, if any.
+        self._min_urgent_replay_time_s = -math.inf
 
     @property
     def replay_time_s(self) -> float:
@@ -61,14 +68,24 @@ class ReplayLog:
         time_s = max(self._min_replay_time_s, self._rate_limit_end_s)
         return time_s if self._reported_uids else math.inf
 
+    @property
+    def urgent_replay_time_s(self) -> float:
+        """When `take_urgent_replay` is due. Only a replay that the rate limit holds needs one."""
+        is_limited = self._rate_limit_end_s > self._min_replay_time_s
+        is_waiting = is_limited and self._urgent_start_index is not None
+        return self._min_urgent_replay_time_s if is_waiting else math.inf
+
     def record_report(self, uid: str, lifetime_s: float, now_s: float) -> bool:
         """Return whether the user is new or was absent, and so gets everything."""
         deadline_s = now_s + max(MIN_USER_LIFETIME_S, lifetime_s)
-        if is_new := uid not in self._users or now_s > self._users[uid].deadline_s:
-            self._users[uid] = _User(deadline_s, deque([0], REPEAT_COUNT))
+        user = self._users.setdefault(uid, _User(-math.inf, deque()))
+        if is_new := now_s > user.deadline_s:
+            user.replay_indexes = deque([0], REPEAT_COUNT)
             self._min_replay_time_s = -math.inf
-        user = self._users[uid]
         user.deadline_s = deadline_s
+        if user.served_indexes and (index := user.served_indexes[0]) <= self._last_urgent_index:
+            waiting_index = self._urgent_start_index
+            self._urgent_start_index = index if waiting_index is None else min(index, waiting_index)
         if user.replay_indexes[0] < self._next_index or is_new:
             self._reported_uids.add(uid)
         return is_new
@@ -80,6 +97,9 @@ class ReplayLog:
             return False
         self.remove_key(item.key)
         self._changes[item.key] = _Change(self._next_index, state, item)
+        match item:
+            case Entry(inbox_item=InboxMessage(urgent=True)):
+                self._last_urgent_index = self._next_index
         self._next_index += 1
         return True
 
@@ -105,6 +125,21 @@ class ReplayLog:
         self._rate_limit_end_s = max(self._rate_limit_end_s, end_s)
         return items
 
+    def take_urgent_replay(self, now_s: float) -> list[Item]:
+        """Return what returning users may lack up to the last urgent message, despite the limit.
+
+        Call it after `take_replay`. The replay that they wait for still follows.
+        """
+        start_index = self._urgent_start_index
+        if start_index is None or now_s < self.urgent_replay_time_s:
+            return []
+        self._urgent_start_index = None
+        self._min_urgent_replay_time_s = now_s + MIN_REPLAY_INTERVAL_S
+        indexes = range(start_index, self._last_urgent_index + 1)
+        return [x.item for x in self._changes.values() if x.index in indexes][
+            -MAX_URGENT_REPLAY_COUNT:
+        ]
+
     def _take_reports(self, now_s: float) -> int:
         """Return the index of the first change that the users who have reported may lack."""
         users = [self._users[uid] for uid in self._reported_uids]
@@ -113,6 +148,8 @@ class ReplayLog:
         start_index = min(user.replay_indexes[0] for user in users)
         for user in users:
             user.replay_indexes.append(self._next_index)
+            user.served_indexes.append(self._next_index)
         self._reported_uids.clear()
+        self._urgent_start_index = None
         self._min_replay_time_s = now_s + MIN_REPLAY_INTERVAL_S
         return start_index
