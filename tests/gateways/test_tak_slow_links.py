@@ -1,8 +1,10 @@
 """A slow or frozen link to the TAK server, and what the history costs the users' links."""
 
 import asyncio
+import io
 import socket
 import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -49,6 +51,38 @@ def test_each_timeout_covers_only_what_a_slow_link_can_carry():
         return sizes_bytes
 
     assert max(asyncio.run(measure_windows())) * 8 / SERVER_TIMEOUT_S <= 9600
+
+
+@pytest.mark.parametrize(
+    ("event_count", "answered_ping_count", "is_confirmed"),
+    [(10, 0, True), (10, 1, False), (100, 0, False)],
+)
+def test_only_stored_events_postpone_the_timeout_of_a_pong(
+    monkeypatch, event_count, answered_ping_count, is_confirmed
+):
+    """`event_count` events arrive 10 s apart before the pong, on a clock that the test advances."""
+    marker, pong = (format_event("u", each, "").encode() for each in ("a-f-G", "t-x-c-t-r"))
+    clock = SimpleNamespace(now_s=0, monotonic=lambda: clock.now_s, time=lambda: 1 + clock.now_s)
+    monkeypatch.setattr("cellmesh.gateways.tak.connection.time", clock, raising=False)
+
+    async def exchange_events():
+        asyncio.get_running_loop().time = clock.monotonic
+        reader = asyncio.StreamReader()
+        connection = TakConnection(reader, io.BytesIO())
+        receiver = asyncio.create_task(connection.receive_events(lambda event: None))
+        for events in [[pong]] * answered_ping_count + [[marker] * event_count + [pong]]:
+            sender = asyncio.create_task(connection.send_events([], b"<ping/>", lambda: None))
+            for event in events:
+                for _ in range(10):  # The connection handles the last event, or its timeout.
+                    await asyncio.sleep(0)
+                clock.now_s += 10
+                reader.feed_data(event)
+            (error,) = await asyncio.gather(sender, return_exceptions=True)
+        receiver.cancel()
+        assert error is None if is_confirmed else isinstance(error, TimeoutError)
+        assert connection.first_event_time == 11
+
+    asyncio.run(exchange_events())
 
 
 def test_outage_ends_when_the_server_answers(stub_node):

@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import logging
+import math
 import os
+import time
 from collections.abc import AsyncIterator, Callable, Iterable
 
 import pytak
@@ -15,6 +17,8 @@ from cellmesh.gateways.tak.events import PONG_TYPE
 
 EVENT_END = b"</event>"
 WINDOW_SIZE = 25  # Events between two pings: about 20 kB, which 6 kbit/s carry within the timeout.
+# A server's stored events precede its first pong. Those of 1,000 radios take this at 8 kbit/s.
+MAX_STORED_EVENTS_DURATION_S = 600
 PASSWORD_VARIABLES = ("PYTAK_TLS_CLIENT_PASSWORD", "PYTAK_TLS_CERT_ENROLLMENT_PASSPHRASE")
 
 logger = logging.getLogger(__name__)
@@ -24,7 +28,10 @@ class TakConnection:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._reader = reader
         self._writer = writer
-        self._pong_event = asyncio.Event()
+        self.first_event_time: float | None = None  # The Unix time of the server's first answer.
+        self._progress_event = asyncio.Event()
+        # Until then, or the first pong, any event restarts the timeout.
+        self._stored_events_deadline_s = time.monotonic() + MAX_STORED_EVENTS_DURATION_S
         self._unanswered_ping_count = 0
         self._handle_pong: Callable[[], object] = lambda: None
 
@@ -46,10 +53,10 @@ class TakConnection:
             self._writer.write(b"".join([*window, ping]))
             self._unanswered_ping_count += 1
         while self._unanswered_ping_count:
-            self._pong_event.clear()
+            self._progress_event.clear()
             try:
                 async with asyncio.timeout(SERVER_TIMEOUT_S):
-                    await self._pong_event.wait()
+                    await self._progress_event.wait()
             except TimeoutError:
                 raise TimeoutError(f"no pong within timeout_s={SERVER_TIMEOUT_S:g}") from None
 
@@ -67,13 +74,17 @@ class TakConnection:
             except etree.XMLSyntaxError as error:
                 logger.warning("Skipped an event that is malformed or over 64 KiB: %r", error.msg)
             else:
+                self.first_event_time = self.first_event_time or time.time()
                 if event.get("type") != PONG_TYPE:
                     handle_event(event)
+                    if time.monotonic() < self._stored_events_deadline_s:
+                        self._progress_event.set()
                 elif self._unanswered_ping_count:
+                    self._stored_events_deadline_s = -math.inf
                     self._unanswered_ping_count -= 1
                     if not self._unanswered_ping_count:
                         self._handle_pong()
-                    self._pong_event.set()
+                    self._progress_event.set()
 
 
 @contextlib.asynccontextmanager

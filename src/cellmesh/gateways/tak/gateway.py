@@ -145,8 +145,9 @@ class TakSession:
         def handle_pong() -> None:
             if self._receiver.is_live:
                 self._feed.record_contact(start_time)
-            else:  # A frozen server's kernel accepts a connection, so only this ends the outage.
-                self._feed.record_outage(time.time())
+            else:  # A frozen server's kernel accepts a connection. Only an event ends the outage.
+                assert self._connection.first_event_time is not None
+                self._feed.record_outage(self._connection.first_event_time)
             self._receiver.is_live = True  # The server's stored events precede its first pong.
             self._feed.record_shown(items)
 
