@@ -1,6 +1,7 @@
 """`cellmesh backup` and `cellmesh restore`."""
 
 import itertools
+import json
 import os
 import shutil
 import signal
@@ -199,6 +200,21 @@ def test_backup_of_a_restored_mesh_has_the_later_own_cells(live_mesh, tmp_path, 
     assert read_cells(live_mesh) == expected
 
 
+def test_backup_of_a_node_that_a_copy_rolled_back_has_the_later_own_cells(live_mesh, tmp_path):
+    directory = live_mesh.data_directory
+    write_cells(live_mesh, "all clear", 39.37)
+    shutil.copytree(directory / "nodes" / "1", tmp_path / "copy")
+    expected = write_cells(live_mesh, "need help", 39.38)
+    live_mesh.stop()
+    shutil.rmtree(directory / "nodes" / "1")
+    (tmp_path / "copy").rename(directory / "nodes" / "1")
+    run_command(directory, "backup", tmp_path / "backup")
+    shutil.rmtree(directory)
+    run_command(directory, "restore", tmp_path / "backup")
+    live_mesh.start()
+    assert read_cells(live_mesh) == expected
+
+
 @pytest.mark.parametrize("is_missing", [False, True])
 def test_restore_keeps_the_later_own_cells_without_a_valid_mirror(live_mesh, tmp_path, is_missing):
     expected = write_cells_around_backup(live_mesh, tmp_path / "backup")
@@ -362,3 +378,18 @@ def test_launcher_refuses_an_interrupted_restore(stopped_directory, tmp_path):
         (mesh := LiveMesh(tmp_path, stopped_directory / "scenario")).start()
     assert mesh.process.wait() == 2
     mesh.stop()
+
+
+@pytest.mark.parametrize(("version", "expected_error"), [(1, None), (3, "format_version=3")])
+def test_backup_has_format_2_and_a_restore_also_reads_format_1(
+    stopped_directory, tmp_path, version, expected_error
+):
+    """0.5.0 restores any backup of format 1, also one that its nodes cannot boot from."""
+    path = tmp_path / "edited"
+    with zipfile.ZipFile(tmp_path / "backup") as source, zipfile.ZipFile(path, "w") as archive:
+        header = json.loads(source.read("backup.json"))
+        for name in header["file_names"]:
+            archive.writestr(name, source.read(name))
+        archive.writestr("backup.json", json.dumps(header | {"format_version": version}))
+    assert header["format_version"] == 2
+    run_command(stopped_directory, "restore", path, expected_error=expected_error)

@@ -27,7 +27,7 @@ from cellmesh.live.mesh_directory import (
     verify_restore_complete,
 )
 from cellmesh.live.modem.radio_directory import read_radio
-from cellmesh.live.node_store import is_marked_restored
+from cellmesh.live.node_store import has_later_mirrored_cells, is_marked_restored
 from cellmesh.live.pending_items import PENDING_ITEMS_NAME, PendingItems
 from cellmesh.live.store_identity import IDENTITY_NAME, verify_identity
 from cellmesh.live.wall_clock import LEAD_NAME, read_lead_s
@@ -72,8 +72,6 @@ def create_backup(directory: DataDirectory, path: Path, node_names: Sequence[str
             store_directory = directory.get_store_directory(address)
             exported = _request_database(directory, manifest.node_names[address])
             yield from _read_store(directory, store_directory, manifest, address, exported)
-            if is_marked_restored(store_directory):
-                yield from _read_files(directory, [get_cell_mirror_path(store_directory)])
             if not node_names:  # For the scenario's `restore` events.
                 snapshot_directory = get_snapshot_directory(store_directory)
                 yield from _read_store(directory, snapshot_directory, manifest, address)
@@ -171,11 +169,13 @@ def _read_store(
     address: int,
     exported: bytes | None = None,
 ) -> Iterator[Member]:
-    name = manifest.node_names[address]
+    name, needs_mirror = manifest.node_names[address], is_marked_restored(store_directory)
     try:
         verify_identity(store_directory, manifest, address)
         with open_store_copy(store_directory, exported) as copy:
             contents = copy.store.export_database() if copy else None
+            if copy and exported is None:  # A running node has taken them at its boot.
+                needs_mirror |= has_later_mirrored_cells(store_directory, copy.records)
     except StoreError as error:
         raise InputError(
             f"cannot back up node {name!r} from {store_directory}: {error}; no backup was written"
@@ -183,6 +183,8 @@ def _read_store(
     if contents is not None:
         yield (store_directory / DATABASE_NAME).relative_to(directory.path).as_posix(), contents
         paths = [store_directory / IDENTITY_NAME, get_watermark_path(store_directory)]
+        if needs_mirror:
+            paths.append(get_cell_mirror_path(store_directory))
         yield from _read_files(directory, paths)
 
 

@@ -18,7 +18,8 @@ from cellmesh.errors import InputError
 from cellmesh.storage.files import sync_path
 from cellmesh.versioned_json import decode_versioned_json
 
-FORMAT_VERSION = 1
+# Format 1 has no cell mirrors, `administrator.json` or revocations, and no records after format 7.
+FORMAT_VERSION = 2
 HEADER_NAME = "backup.json"
 READ_SIZE_BYTES = 1 << 20
 
@@ -73,7 +74,9 @@ class BackupArchive(contextlib.closing[zipfile.ZipFile]):
             with contextlib.ExitStack() as stack:
                 self._archive = stack.enter_context(zipfile.ZipFile(path))
                 contents = self._archive.read(HEADER_NAME)
-                self.header = decode_versioned_json(path, contents, BackupHeader, FORMAT_VERSION)
+                self.header = decode_versioned_json(
+                    path, contents, BackupHeader, FORMAT_VERSION, min_version=1
+                )
                 for name in self.header.file_names:
                     with self._archive.open(name) as member:
                         while member.read(READ_SIZE_BYTES):  # The last read verifies the CRC.

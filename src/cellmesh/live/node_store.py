@@ -67,6 +67,12 @@ def is_marked_restored(store_directory: Path) -> bool:
     return (store_directory / RESTORED_MARKER_NAME).exists()
 
 
+def has_later_mirrored_cells(store_directory: Path, records: dict[str, bytes]) -> bool:
+    """Return whether the closed store with `records` was rolled back since its last boot."""
+    mirror = CellMirror(store_directory, _read_settings(records).database_id, records)
+    return bool(mirror.recover_records())
+
+
 def rebuild_cell_mirror(store_directory: Path, records: dict[str, bytes]) -> None:
     """`records` are those of the closed store. Unconverted ones from before 0.5.0 give no file."""
     version = msgspec.msgpack.decode(records.get(RECORD_FORMAT_KEY, b"\0"))
