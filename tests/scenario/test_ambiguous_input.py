@@ -134,3 +134,16 @@ def test_row_that_may_be_a_node_or_a_title_is_refused(template, create_directory
     text = template.format(row="Water tower 39.31 -121.05", table=table)
     with pytest.raises(InputError, match="may be a node or a title"):
         load_scenario(create_directory({"nodes.csv": text}))
+
+
+def test_heights_are_masts_unless_most_of_one_kind_equal_the_ground(tmp_path):
+    def load_nodes(*rows):
+        nodes = "\n".join(["name,kind,lat,lon,Height (m)", *rows])
+        ground_m = np.tile(np.where(np.arange(120) < 60, 14, 40), (120, 1))
+        return load_scenario(write_ridge_scenario(tmp_path, ground_m, nodes)).nodes
+
+    harbour, hill = "harbour,repeater,39.05,-120.96,12", "hill,repeater,39.05,-120.94"
+    assert [node.antenna_height_m for node in load_nodes(harbour, f"{hill},12")] == [12, 12]
+    radios = [f"radio-{index},handheld,39.06,-120.94,1.5" for index in range(3)]
+    with pytest.raises(InputError, match=":2: the column 'Height' has 12 m"):
+        load_nodes(harbour, f"{hill},41", *radios)

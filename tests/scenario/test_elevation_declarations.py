@@ -136,3 +136,12 @@ def test_columns_may_run_from_east_to_west(tmp_path):
     transform = rasterio.Affine(-CELL_DEGREES, 0, -120.9, 0, -CELL_DEGREES, 39.1)
     write_ridge_scenario(tmp_path, values[:, ::-1], transform=transform)
     assert list_node_elevations_m(tmp_path) == pytest.approx(expected_m, abs=0.1)
+
+
+@pytest.mark.parametrize("turn_count", range(4))
+@pytest.mark.parametrize("ground_m", [20, 100])
+def test_zeros_along_the_border_void_no_separate_lagoon(ground_m, turn_count, tmp_path):
+    rows, columns = np.indices((120, 120))
+    is_ground = (rows > 0) & (np.hypot(rows - 59.5, columns - 59.5) > 5)
+    values = (ground_m + (rows + columns) % 7) * is_ground
+    load_scenario(write_ridge_scenario(tmp_path, np.rot90(values, turn_count)))

@@ -247,19 +247,29 @@ def read_node_entries(
 
 
 def refuse_ground_elevations(entries: Sequence[NodeEntry], terrain: ElevationFile) -> None:
-    """Refuse an unqualified height that equals the elevation of the ground at its node."""
+    """Refuse unqualified heights if most of one kind's equal the ground's elevation at their node.
+
+    A single mast on low ground can match by chance, and a list may give only repeaters a summit.
+    """
     from cellmesh.scenario.elevation_grid import decode_elevations, list_coordinates
 
     grid = decode_elevations(terrain)
-    for location, node, _ in (entry for entry in entries if entry.is_height_unqualified):
-        [ground_m] = grid.interpolate_elevations_m(
-            grid.locate_cells(*list_coordinates([node])[1].T)
-        )
-        if abs(node.antenna_height_m - ground_m) <= MAX_ELEVATION_ERROR_M:
-            raise location.create_error(
-                f"the column 'Height' has {node.antenna_height_m:g} m, which may be the ground's "
-                f"elevation, {ground_m:.0f} m in {terrain.name}; {HEIGHT_ADVICE}"
+    unqualified = [entry for entry in entries if entry.is_height_unqualified]
+    for kind in NodeKind:
+        kind_entries, errors = [entry for entry in unqualified if entry.node.kind is kind], []
+        for location, node, _ in kind_entries:
+            [ground_m] = grid.interpolate_elevations_m(
+                grid.locate_cells(*list_coordinates([node])[1].T)
             )
+            if abs(node.antenna_height_m - ground_m) <= MAX_ELEVATION_ERROR_M:
+                errors.append(
+                    location.create_error(
+                        f"the column 'Height' has {node.antenna_height_m:g} m, which may be the "
+                        f"ground's elevation, {ground_m:.0f} m in {terrain.name}; {HEIGHT_ADVICE}"
+                    )
+                )
+        if 2 * len(errors) > len(kind_entries):
+            raise errors[0]
 
 
 def read_nodes(path: Path) -> list[Node]:

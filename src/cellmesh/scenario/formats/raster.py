@@ -65,8 +65,8 @@ def read_elevations_m(dataset: rasterio.DatasetReader, file: ElevationFile) -> N
     unit_m = UNITS_M[unit or "m"] * (-1 if is_depth else 1)
     values *= dataset.scales[0] * unit_m
     values += dataset.offsets[0] * unit_m
-    if dataset.nodata is None and not file.is_unchecked and has_missing_tile(values, is_zero):
-        is_void |= is_zero
+    if dataset.nodata is None and not file.is_unchecked and is_zero.any():
+        is_void |= find_missing_tiles(values, is_zero)
     is_land = file.below_sea_level is BelowSeaLevel.LAND
     is_void |= values < (ELEVATION_RANGE_M[0] if is_land else MIN_SEA_FLOOR_M)
     values[is_void | (values > ELEVATION_RANGE_M[1])] = np.nan
@@ -75,24 +75,35 @@ def read_elevations_m(dataset: rasterio.DatasetReader, file: ElevationFile) -> N
     return values
 
 
-def has_missing_tile(elevations_m: NDArray[np.float32], is_zero: NDArray[np.bool_]) -> bool:
-    """Return whether zeros end at a straight edge of uneven ground, as a merge fills a gap.
+def find_missing_tiles(
+    elevations_m: NDArray[np.float32], is_zero: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
+    """Return the zeros that a merge may have filled in, except those that ground separates."""
+    is_reached = np.zeros_like(is_zero)
+    arrays = elevations_m, is_zero, is_reached
+    for values_m, zeros, reached in (arrays, (elevations_m.T, is_zero.T, is_reached.T)):
+        for step in (1, -1):
+            for row in iterate_tile_edge_rows(values_m[::step], zeros[::step]):
+                if zeros[::step][row].any():
+                    return is_zero
+                reached[::step][row:] = True
+    return is_zero & is_reached
+
+
+def iterate_tile_edge_rows(
+    ground_m: NDArray[np.float32], is_zero: NDArray[np.bool_]
+) -> Iterator[int]:
+    """Yield each row with a straight edge of uneven ground above zeros, as a merge fills a gap.
 
     A shore can be straight too, so the edge must be a cliff, or the side of a rectangle.
     """
-    if not is_zero.any():
-        return False
-    for values_m, zeros in ((elevations_m, is_zero), (elevations_m.T, is_zero.T)):
-        for ground_m, beside in ((values_m, zeros), (values_m[::-1], zeros[::-1])):
-            is_edge = beside[1:] & ~beside[:-1]
-            is_cliff = is_edge & (ground_m[:-1] >= MIN_TILE_EDGE_HEIGHT_M)
-            if any(iterate_straight_edges(is_cliff, ground_m)) or any(
-                np.median(ground_m[row, start:end]) > SEA_LEVEL_TOLERANCE_M
-                and is_rectangle_side(beside[row + 1 :], start, end)
-                for row, start, end in iterate_straight_edges(is_edge, ground_m)
-            ):
-                return True
-    return False
+    is_edge = is_zero[1:] & ~is_zero[:-1]
+    is_cliff = is_edge & (ground_m[:-1] >= MIN_TILE_EDGE_HEIGHT_M)
+    yield from (row for row, _, _ in iterate_straight_edges(is_cliff, ground_m))
+    for row, start, end in iterate_straight_edges(is_edge, ground_m):
+        is_above_sea = np.median(ground_m[row, start:end]) > SEA_LEVEL_TOLERANCE_M
+        if is_above_sea and is_rectangle_side(is_zero[row + 1 :], start, end):
+            yield row
 
 
 def iterate_straight_edges(
