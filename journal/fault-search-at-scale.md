@@ -4,3 +4,5 @@
 kinds that show once in a thousand, and 32 shared cores run no more than that in time. So each search runs on borrowed machines, which are returned when it ends.
 
 The second search asked the same of the first fixes, together with the whole runs of [the rules for weak links](weak-links-at-full-size.md).
+
+The third search asked it of the frozen transport, together with the reference scenarios on three seeds and the slow fault tests, whose figures the manual gives.
