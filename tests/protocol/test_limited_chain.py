@@ -4,11 +4,13 @@ import math
 import random
 from itertools import combinations
 
+import numpy as np
 import pytest
 
 from cellmesh.protocol.access.backbone import Backbone
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.interface import OwnerState
+from cellmesh.protocol.sync.limited.cold_start import ColdStart
 from cellmesh.protocol.sync.limited.renewals import Renewals, list_steps
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, FrameOrigin, LivenessSet
 from cellmesh.scenario.model import Link, Message, Node, NodeKind, RadioConfig, Scenario, Settings
@@ -149,3 +151,15 @@ def test_long_messages_cross_eight_limited_repeaters(tmp_path, seed):
 @pytest.mark.slow
 def test_long_messages_cross_eight_limited_repeaters_in_five_minutes(tmp_path):
     assert run_line_of_eight(tmp_path, 1)["message_delay_s"]["p50"] <= 300
+
+
+@pytest.mark.parametrize(
+    ("new_repeaters", "is_expected"), [([9], True), ([0], False), (range(3, 10), False)]
+)
+def test_only_a_wave_may_use_the_whole_balance_in_a_cold_start(new_repeaters, is_expected):
+    cold_start, steps = ColdStart(range(20)), np.full(20, -1)
+    steps[10:13] = 100
+    cold_start.note_sent_steps(steps)
+    steps[list(new_repeaters)] = 100
+    assert cold_start.is_minor(steps, set(), 5 * LIVENESS_STEP_US) is is_expected
+    assert not cold_start.is_minor(steps, set(), 16 * LIVENESS_STEP_US)

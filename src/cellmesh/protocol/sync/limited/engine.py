@@ -258,11 +258,11 @@ class LimitedGossip(Gossip):
         super()._review_role(now_us)
         if self.relay is not None and self.relay is not relay:
             self.relay.acknowledgements = FrameAcknowledgements(self._state.store, self._frame_log)
-        if not self._context.is_repeater and self._budget.can_afford(0, Priority.MAIL, now_us):
+        if not self._context.is_repeater:
             interval_us = FILTER_ROUNDS * self._framer.count_senders() * self.grid.round_us
             parent = self._backbone.get_parent()
             is_weak = parent is not None and parent.margin_db < RENEWAL_MARGIN_DB
-            self._builder.filters.note_spare_airtime(interval_us, is_weak, now_us)
+            self._builder.filters.review_interval(interval_us, is_weak, now_us)
         self._peers.is_enabled = False  # A peer frame takes half of the bucket.
 
     def _is_leaf(self, now_us: int) -> bool:
@@ -299,6 +299,7 @@ class LimitedGossip(Gossip):
         budget.is_ending, airtime_us = self._state.is_ended, grid.airtimes_us[SlotKind.REPORT]
         # The rest of one notice accrues during the shutdown. An own call does not wait for that.
         keeps_notice = now_us > SWEEP_PERIOD_US and not self._state.has_pending_call
+        keeps_notice &= not self._liveness.renewals.is_deep
         budget.min_reserve_us = keeps_notice * round(MIN_NOTICE_SHARE * airtime_us)
         # Shorter frames would take the airtime for which an announcement of the key waits.
         end_us = now_us + OVERDUE_LAPS * grid.turn_interval_us

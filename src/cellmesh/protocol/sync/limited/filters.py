@@ -55,7 +55,7 @@ class FilterTimer:
         self._remaining_count = max(self._remaining_count, ABSENCE_COUNT if is_absence else 1)
         self.due_us = min(self.due_us, now_us + DELAY_US * (not is_absence))
 
-    def note_spare_airtime(self, interval_us: int, is_weak: bool, now_us: int) -> None:
+    def review_interval(self, interval_us: int, is_weak: bool, now_us: int) -> None:
         """No node can tell that it lacks a sender's last messages, so filters also recur."""
         self.is_weak = is_weak
         delay_us = max(interval_us, MIN_INTERVAL_US) // (WEAK_RATE_FACTOR if is_weak else 1)

@@ -51,7 +51,10 @@ class LimitedLiveness(Liveness):
 
     def note_sent_stage(self, stage: Stage) -> None:
         start_us = (stage.number - (stage.phase is Phase.UP)) * SWEEP_PERIOD_US
-        self.renewals.swept_step = (start_us - GATHERING_US) // LIVENESS_STEP_US
+        start_us -= GATHERING_US
+        if self.renewals.is_deep:  # Its ages are exact, and a late child cannot wait for the root.
+            start_us = stage.number * SWEEP_PERIOD_US
+        self.renewals.swept_step = start_us // LIVENESS_STEP_US
 
     def build_sets(self, body: FrameBody, has_airtime: bool, now_us: int) -> list[LivenessSet]:
         is_exact = has_airtime or self.renewals.is_deep
@@ -64,6 +67,14 @@ class LimitedLiveness(Liveness):
 
     def is_renewal_due(self, now_us: int) -> bool:
         return self.renewals.is_due(self._compute_steps(now_us), self._get_step(now_us), now_us)
+
+    def is_renewal_minor(self, now_us: int) -> bool:
+        renewals = self.renewals
+        return (
+            renewals.is_deep
+            and self._context.is_repeater
+            and renewals.cold_start.is_minor(self._compute_steps(now_us), renewals.peers, now_us)
+        )
 
     def has_news(self, now_us: int) -> bool:
         return self.renewals.has_news(self._compute_steps(now_us), self._get_step(now_us))

@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 from cellmesh.protocol.context import NEVER_US, SECOND_US
 from cellmesh.protocol.core.presence import GONE_TIMEOUT_US
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT
+from cellmesh.protocol.sync.limited.cold_start import ColdStart
 from cellmesh.protocol.wire.frames import LIVENESS_STEP_US, FrameOrigin, LivenessSet
 
 SWEEP_HOP_COUNT = 16  # A sweep of so many hops replaces evidence before it has the next age.
@@ -91,6 +92,7 @@ class Renewals:
         self._request_us = self._age_steps * LIVENESS_STEP_US  # None is sent before this.
         self._is_repeater = is_repeater
         self._repeaters = repeaters
+        self.cold_start = ColdStart(repeaters)
         self._lacked_steps: Steps = np.full(MAX_NODE_COUNT, -1)  # For the early answer.
         self.senders: set[int] = set()  # Those that this node has heard.
         self.is_forwarding = True  # Otherwise other relays bring its readers their evidence.
@@ -139,20 +141,22 @@ class Renewals:
             self._answers_us.setdefault(origin.sender, now_us + self._draw_answer_delay_us())
         else:
             self._answers_us.pop(origin.sender, None)
-        if not self._is_repeater:
+        if not (self._is_repeater or self.is_deep):  # There, each small gain would start a wave.
             self._plan_early_answer(known_steps, steps, frame_step, now_us)
         is_complete = origin.is_turn and origin.sender in self._repeaters
         self._delay_request(REQUEST_DELAY_US if is_complete else MIN_REQUEST_DELAY_US, now_us)
 
     def note_sent_steps(self, steps: Steps, frame_step: int, now_us: int) -> None:
         self._answers_us.clear()
+        self.cold_start.note_sent_steps(steps)
         self._delay_request(MIN_REQUEST_DELAY_US, now_us)
         if self._sent_steps is None:  # Readers count from their boot if they have no evidence.
             self._sent_steps = np.full(MAX_NODE_COUNT, frame_step - self._first_age_steps)
         is_first = self._needs_renewal(steps, self._sent_steps, frame_step)
         self._retry_count = 0 if is_first else self._retry_count + 1
         interval_us = self._lap_us if self._retry_count < MAX_RETRY_COUNT else LIVENESS_STEP_US
-        self._retry_us = now_us + interval_us + self._draw_delay_us()
+        # A wave of many hops loses several frames, and their retries add up.
+        self._retry_us = now_us + (interval_us + self._draw_delay_us()) // (1 + self.is_deep)
         np.maximum(self._sent_steps, steps, out=self._sent_steps)
 
     def note_restart(self, origin: FrameOrigin) -> None:
@@ -164,6 +168,7 @@ class Renewals:
     def note_relay_steps(self, origin: FrameOrigin, steps: Steps) -> None:
         # A relay counts an omitted owner from about its first sets.
         first_step = origin.time_us // LIVENESS_STEP_US - self._first_age_steps
+        self.cold_start.note_relay_steps(origin.sender, steps)
         old_steps = self._heard_steps.get(origin.sender, first_step)
         self._heard_steps[origin.sender] = np.where(steps < 0, old_steps, steps)
 

@@ -93,6 +93,8 @@ class TurnBuilder:
         is_retry = stage == self.sweep.sent and not self._liveness.renewals.is_deep
         is_first = self._has_sweep and not (is_retry or budget.is_saving_before_evidence)
         priority = Priority.CALL if is_first else Priority.EVIDENCE
+        if needs_sets and self._liveness.is_renewal_minor(now_us):
+            priority = Priority.CELL
         is_due = needs_sets and allowance.can_afford(header_bits + sets_bits, priority)
         if calls:  # Evidence takes the airtime for which it waits only if that is old.
             is_due &= now_us > self._turn_us + SWEEP_PERIOD_US
