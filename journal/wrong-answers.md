@@ -198,6 +198,8 @@ We therefore replayed the new wrong answers with the same faults and other seeds
 | 52188 (883c7e25, no `--roster`) | `late_gone` | The other repeater missed all four last frames of a stopping one. Five radios had the notice, and it got none for 190 s, under a backlog of messages | 0 of 3 / 0 of 3 |
 | 52233 (the same) | `false_gone` | Revocations in two partitions, one by a wiped radio without a clock. A repeater accepted none of the 39 frames that it heard from it in 10 minutes | 0 of 3 / 0 of 3 |
 
+82094 passes since [notices use idle turns](shutdown-notice-spread.md). 52188 no longer replayed before that.
+
 No replay shows a regression, but so few would miss a doubled rate. Outside the 1% limit, `tiny` seeds with a wrong answer went from 2 to 6.
 Not traced, and not replayed on the old version: the gap notices of 81030 and 81211, and the `late_gone` of 81117 and 81186 at the 1% limit.
 Most of the traced ones follow a revocation, so [the time to agree on a key](key-announcements.md) is the place to start.
@@ -243,4 +245,4 @@ Of 4,457 other seeds outside duty limits, on a commit that had most of them and 
 | `acknowledged_write_lost`, `later_write_displaced` | 6, 3 | 4, 6 | No message any more. One call, [now fixed](bug-earlier-write-wins-after-lost-disk.md#a-clear-took-the-cell-of-a-later-call). The others are cells of a lost disk without a wall clock, on a mesh clock that led, or within 15 s |
 | `late_mark_missing` | 0 | 0 | A seeded test showed one: a lost disk's message came unmarked after a notice from number 0, at a reader without a delivery (`test_lost_disks_message_is_marked_after_a_notice_that_includes_earlier_sessions`) |
 | `unwritten_value` | 2 | 4 | [A moved place](bug-wiped-owner-replaces-place.md) |
-| `held_message_withheld` | 5 | 15 | In the five that we read, a reader's requests had no answer for over 20 minutes |
+| `held_message_withheld` | 5 | 15 | In five, a running sender's messages were requested for over 20 minutes. In two, [the reader relied on a sender that lacked them](bug-reader-trusts-sender-for-ever.md). The others are not traced |
