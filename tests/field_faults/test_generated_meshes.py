@@ -40,7 +40,7 @@ def test_cold_start_of_25_limited_hops_gives_no_false_gone_report(tmp_path, seed
 @expect_miss("journal/limited-sweep.md#open")
 def test_no_canyon_of_25_limited_hops_gives_a_false_gone_report(tmp_path):
     counts = []
-    for seed in (31, 33, 34):
+    for seed in (31, 33, 34, 320004):
         scenario = generate_scenario(
             GeneratorSettings(20, Shape.CANYON, hop_count=25, duration_s=2800, seed=seed)
         )

@@ -85,7 +85,7 @@ class TurnBuilder:
         # A second send that no loss calls for takes no airtime from waiting records.
         calls = list(filter(is_new_call, items or self._list_call_retries(relay, now_us)))
         sets = self._liveness.build_sets(
-            body, not items and allowance.can_afford(0, Priority.MAIL), now_us
+            body, not items and allowance.can_afford(0, Priority.ROUTINE), now_us
         )
         sets_bits = sum(map(body.count_bits, sets))
         needs_sets = is_routine or stage is not None or self._liveness.is_renewal_due(now_us)
