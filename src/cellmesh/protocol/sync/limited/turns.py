@@ -85,7 +85,7 @@ class TurnBuilder:
         # A second send that no loss calls for takes no airtime from waiting records.
         calls = list(filter(is_new_call, items or self._list_call_retries(relay, now_us)))
         sets = self._liveness.build_sets(
-            body, not items and allowance.can_afford(0, Priority.MAIL), now_us
+            body, not items and allowance.can_afford(0, Priority.ROUTINE), now_us
         )
         sets_bits = sum(map(body.count_bits, sets))
         needs_sets = is_routine or stage is not None or self._liveness.is_renewal_due(now_us)
@@ -93,6 +93,8 @@ class TurnBuilder:
         is_retry = stage == self.sweep.sent and not self._liveness.renewals.is_deep
         is_first = self._has_sweep and not (is_retry or budget.is_saving_before_evidence)
         priority = Priority.CALL if is_first else Priority.EVIDENCE
+        if needs_sets and self._liveness.is_renewal_minor(now_us):
+            priority = Priority.CELL
         is_due = needs_sets and allowance.can_afford(header_bits + sets_bits, priority)
         if calls:  # Evidence takes the airtime for which it waits only if that is old.
             is_due &= now_us > self._turn_us + SWEEP_PERIOD_US
