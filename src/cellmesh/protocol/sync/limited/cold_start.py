@@ -2,7 +2,7 @@
 
 If each repeater passes on each new owner, evidence crosses one hop for each frame that accrues.
 A wave that finds airtime at every hop is ten times as fast, and collects the owners on its way.
-The first and the last repeater of the roster start one each. Other sets leave the airtime for those.
+The first and the last repeater of the roster start one each. Other sets leave them the airtime.
 """
 
 from collections.abc import Sequence
