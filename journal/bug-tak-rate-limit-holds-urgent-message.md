@@ -8,4 +8,4 @@
 - **Rejected:** Letting an urgent message lift the limit. A crowd that joins after a call would again get one copy of the history for each user.
 - **Cost:** A new user who is waiting for the history gets those few chats before it.
 - **Limit:** A user whom this connection of the gateway has never served still waits up to 25 s for an earlier urgent message.
-- **Test:** `test_missed_urgent_message_does_not_wait_for_the_rate_limit`.
+- **Test:** `test_missed_urgent_message_does_not_wait_for_the_rate_limit`, `test_gateway_repeats_an_urgent_message_between_two_full_replays`.

@@ -14,7 +14,7 @@ from cellmesh.gateways.bridge.feed import HISTORY_SIZE
 from cellmesh.gateways.bridge.items import Entry, Outage
 from cellmesh.gateways.tak.connection import TakConnection
 from cellmesh.gateways.tak.parsing import get_timestamp
-from cellmesh.gateways.tak.replay import ReplayLog
+from cellmesh.gateways.tak.replay import FIRST_BACKOFF_INTERVAL_S, ReplayLog
 from tests.support.live_mesh import wait_until
 from tests.support.open_bugs import check_limit, expect_miss
 from tests.support.scripted_servers import ScriptedTakServer
@@ -143,6 +143,35 @@ def test_missed_urgent_message_does_not_wait_for_the_rate_limit(return_time_s):
     assert take_items(return_time_s + 1) == []
     assert log.urgent_replay_time_s == return_time_s + 5
     assert take_items(return_time_s + 25)[-3:] == entries
+
+
+def test_gateway_repeats_an_urgent_message_between_two_full_replays(stub_node):
+    def list_urgent_indexes():
+        return [index for index, text in enumerate(server.list_chat_texts()) if "mayday" in text]
+
+    def report_user(uid):
+        contact = f'<contact callsign="{uid}" endpoint="*:-1:stcp"/>'
+        server.send_events(format_event(uid, "a-f-G-U-C", contact))
+
+    for index in range(HISTORY_SIZE - 1):
+        stub_node.deliver_message(1, "#all", f"chat {index};")
+    with (
+        ScriptedTakServer() as server,
+        BridgeGateway("tak", stub_node.data_directory, "base", server.url),
+    ):
+        start_time_s = time.monotonic()
+        server.accept_connection()
+        server.wait_for_chat(f"chat {HISTORY_SIZE - 2};")
+        report_user("returning")
+        wait_until(lambda: len(server.list_chat_texts()) >= 2 * (HISTORY_SIZE - 1))
+        stub_node.deliver_message(1, "#all", "mayday", urgent=True)
+        server.wait_for_chat("mayday")
+        report_user("returning")
+        # On a stalled machine, the history's first repeat may come between the two.
+        may_have_repeat = time.monotonic() - start_time_s > FIRST_BACKOFF_INTERVAL_S / 2
+        wait_until(lambda: len(list_urgent_indexes()) > 1)
+    first_index, second_index, *_ = list_urgent_indexes()
+    assert second_index == first_index + 1 or may_have_repeat
 
 
 def test_users_who_join_together_share_the_refreshes_of_a_large_mesh(stub_node):
