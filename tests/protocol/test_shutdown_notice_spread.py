@@ -10,6 +10,7 @@ from cellmesh.protocol.sync.repair import Repair
 from cellmesh.protocol.sync.shutdown_notices import MAX_FRAME_COUNT
 from cellmesh.protocol.wire.frames import CallMarker, Update
 from tests.support.frame_loss import drop_frames, list_cell_kinds
+from tests.support.inbox import read_texts
 from tests.support.raw_text import create_raw_text
 
 RADIO_COUNT = 8
@@ -180,3 +181,13 @@ def test_notice_that_a_repeater_has_echoed_takes_no_turn_slot(mesh, sent_bodies)
     sent_bodies.clear()
     mesh.advance(120)
     assert not any(map(is_call_frame, sent_bodies))
+
+
+@pytest.mark.parametrize("delay_s", [0, 7, 14, 21, 28, 35])
+def test_long_message_leaves_a_radio_that_stops_with_its_repeater(mesh, delay_s):
+    mesh.advance(delay_s)
+    sender, reader = list_non_relays(mesh)[:2]
+    text = create_raw_text(50)  # It needs two windows.
+    mesh.send_message(sender, "#all", text)
+    mesh.apply_action("shutdown", [sender, "ridge"])
+    mesh.wait_until(lambda: text in read_texts(mesh, reader), 120)

@@ -175,6 +175,8 @@ class Window:
             offers = []
         offers = [each for each in offers if each.key not in self._state.unacknowledged]
         records = own_records + offers if attempt_count % 3 < 2 else offers + own_records
+        if self._state.is_ended:  # Notices also have reports and idle turns; last writes do not.
+            records = sorted(own_records + offers, key=is_end)
         has_prefix, blocked_owners, added_count = bool(body.items), set(), 0
         for index, record in enumerate(records):
             is_message = isinstance(record, Message)
