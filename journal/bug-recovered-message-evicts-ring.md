@@ -25,7 +25,7 @@ its pending messages again, they counted as later, and as many acknowledged ones
 - **Cost:** a lost disk's ring stays until 128 messages follow its `LOSS`. If the sender never learns of the loss, it stays like a dead sender's.
 - **Limit:** the lost disk may have had a `LOSS` of its own that is above the new disk's lagging stamps. That takes two lost disks and a clock that lags by more than a ring's time.
   And a backup's pending messages that an unnoticed rollback raises above `LOSS` count as later, so another disk's can leave that much early (12 of 2,500 dense histories with a ring of 4).
-  After such a rollback on a lagging clock, the lost disk's higher numbers still evict a new message if the sender restarts first (seed 2002721).
+  After such a rollback on a lagging clock, the lost disk's higher numbers still evict a new message if the sender restarts first (seed 2002721, `test_lost_ring_evicts_no_later_message_of_an_unnoticed_restore`). Its readers get a gap notice.
 - **Tests:** the two above, `test_restamped_messages_of_a_backup_evict_no_later_one`, `test_restored_sender_refuses_a_ring_above_a_pending_message_of_its_backup`.
 
 In seed 1002889 a backup's message waited for a walk-in's key. The lost disk had let it expire, the restored one sealed it, and the recovered ring then evicted it while it was pending.

@@ -162,3 +162,24 @@ def test_loss_cell_follows_a_restamped_message_whose_predecessor_is_evicted(ana,
     ana.state.note_clock(None, ana.now_us)
     ben.merge_records(ana.get_cell(ana, LOSS), ana.state.store.get_record(blocked.key))
     assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S, [ana])[-1].startswith("blocked")
+
+
+@expect_miss("journal/bug-recovered-message-evicts-ring.md")
+def test_lost_ring_evicts_no_later_message_of_an_unnoticed_restore(ana, ben, ridge):
+    """The lost disk's clock was ahead. A message of the backup would look the same."""
+    common = ana.send_acknowledged_message("ben", "common")
+    snapshot = ana.take_snapshot()
+    ana.wall_clock_error_s = 3600
+    ana.restart()
+    lost = [ana.send_acknowledged_message("cho", "lost") for _ in range(RING_SIZE + 2)]
+    ana.wall_clock_error_s = 0
+    ana.restart(snapshot)
+    later = [ana.send_acknowledged_message("ben", text) for text in ("first", "last")]
+    ridge.merge_records(common, *later, *lost)
+    ridge.receive_all(ana.restart())
+    ana.receive_all(ridge)
+    ridge.receive_all(ana)
+    kinds = read_kinds(ben, ridge)
+    assert "last" in kinds
+    assert "first" in kinds or "gap" in kinds
+    check_limit([1 - kinds.count("first")], 0, 1)
