@@ -200,6 +200,24 @@ def test_backup_of_a_restored_mesh_has_the_later_own_cells(live_mesh, tmp_path, 
     assert read_cells(live_mesh) == expected
 
 
+@pytest.mark.parametrize("has_older_mirror", [False, True])
+def test_second_restore_before_a_boot_keeps_the_later_own_cells(
+    live_mesh, tmp_path, has_older_mirror
+):
+    directory, path = live_mesh.data_directory, live_mesh.data_directory / "nodes" / "1.cell-mirror"
+    write_cells(live_mesh, "on standby", 39.36)
+    older_contents = path.read_bytes()
+    expected = write_cells_around_backup(live_mesh, tmp_path / "first")
+    run_command(directory, "backup", tmp_path / "second")
+    shutil.rmtree(directory)
+    run_command(directory, "restore", tmp_path / "second")
+    if has_older_mirror:  # As on a standby.
+        path.write_bytes(older_contents)
+    run_command(directory, "restore", tmp_path / "first")
+    live_mesh.start()
+    assert read_cells(live_mesh) == expected
+
+
 def test_backup_of_a_node_that_a_copy_rolled_back_has_the_later_own_cells(live_mesh, tmp_path):
     directory = live_mesh.data_directory
     write_cells(live_mesh, "all clear", 39.37)

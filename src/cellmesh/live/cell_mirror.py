@@ -70,9 +70,7 @@ def merge_cell_mirror(source_directory: Path, store_directory: Path) -> None:
     if records:
         manual_cells = _read_strings(records, _MANUAL_CELLS_KEY)
         mirror = CellMirror(store_directory, database_id, records, manual_cells)
-        mirror._records |= mirror.recover_records(is_restored=True)
-        mirror._replaced_ids |= _read_strings(records, _REPLACED_IDS_KEY)
-        mirror.write_file()
+        mirror.merge_into_file(_read_strings(records, _REPLACED_IDS_KEY))
 
 
 def _read_strings(records: Mapping[str, bytes], key: str) -> set[str]:
@@ -194,6 +192,12 @@ class CellMirror:
             _logger.warning("Cannot write %s: %s", self._path, error.strerror)
             with contextlib.suppress(OSError):  # The next boot would take its manual cells.
                 self._path.unlink()
+
+    def merge_into_file(self, replaced_ids: Set[str] = frozenset()) -> None:
+        """Keep the file's later writes, as the boot of a restored database does."""
+        self._records |= self.recover_records(is_restored=True)
+        self._replaced_ids |= replaced_ids
+        self.write_file()
 
     def write_file(self) -> None:
         """Raises `OSError`."""

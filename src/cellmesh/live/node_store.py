@@ -80,7 +80,7 @@ def rebuild_cell_mirror(store_directory: Path, records: dict[str, bytes]) -> Non
         settings = _read_settings(records)
         CellMirror(
             store_directory, settings.database_id, records, settings.manual_cells
-        ).write_file()
+        ).merge_into_file()
 
 
 def _read_settings(records: dict[str, bytes]) -> _Settings:

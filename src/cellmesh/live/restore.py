@@ -257,8 +257,11 @@ def _verify_staged_mesh(archive: BackupArchive, staging: DataDirectory) -> None:
 
 
 def _repair_cell_mirror(store_directory: Path, manifest: Manifest, address: int) -> None:
-    """Rebuild a damaged or missing mirror from the node's intact database, which it outlasts."""
-    if is_marked_restored(store_directory) or has_cell_mirror(store_directory):
+    """Give the mirror the cells of the node's intact database, which it outlasts.
+
+    It lacks them if it is damaged or missing, or if the database is restored and has not booted.
+    """
+    if has_cell_mirror(store_directory) and not is_marked_restored(store_directory):
         return
     with contextlib.suppress(StoreError), open_store_copy(store_directory) as copy:
         verify_identity(store_directory, manifest, address)
