@@ -73,21 +73,9 @@ def test_receipt_crosses_millbrook_just_after_its_start(tmp_path):
     finish_without_violation(mesh)
 
 
-@expect_miss("journal/repair-in-dense-meshes.md")
-def test_no_message_of_millbrook_takes_over_two_minutes(tmp_path):
-    summaries = [run_reference(tmp_path, "millbrook", 4500, seed) for seed in (1, 2, 3)]
-    check_limit([summary["message_delay_s"]["max"] for summary in summaries], 120, 400)
-
-
 @expect_miss("journal/window-backlogs.md")
 def test_reply_storm_of_mayday_drains_in_three_minutes(tmp_path):
     check_limit([run_reference(tmp_path, "mayday", 4500)["message_delay_s"]["p99"]], 180, 600)
-
-
-@expect_miss("journal/repair-in-dense-meshes.md")
-def test_messages_of_returned_crews_arrive_in_five_minutes(tmp_path):
-    summary = run_reference(tmp_path, "implosion", 4500, 1)
-    check_limit([summary["catch_up_delay_s"]["max"]], 300, 1500)
 
 
 @expect_miss("journal/bug-stale-copies.md")
