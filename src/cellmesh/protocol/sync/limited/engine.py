@@ -234,6 +234,11 @@ class LimitedGossip(Gossip):
         rival_count = sum((x in grid.initial_colours) == self._context.is_repeater for x in near)
         if not self._context.is_repeater:
             indexes = range(RADIO_TURN_INDEX * self._backbone.hears_repeater, LIMITED_TURN_COUNT)
+        elif self._liveness.renewals.is_deep and self._context.address in grid.repeaters:
+            # Heights often change there. A roster mostly lists a chain's repeaters in order.
+            index = grid.repeaters.index(self._context.address) % RADIO_TURN_INDEX
+            indexes = range(index, index + 1)
+            rival_count = rival_count * sweep.has_siblings // RADIO_TURN_INDEX
         elif sweep.has_siblings or not (
             self._trigger is Trigger.STAGE
             or (self._trigger is Trigger.CALL and rival_count <= CHAIN_NEIGHBOUR_COUNT)
