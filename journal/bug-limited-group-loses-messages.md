@@ -22,6 +22,7 @@ under such a limit a crew seldom advertises. `test_radio_without_spare_airtime_d
 3 of seeds 1 to 96 end with a missing delivery, against 9 of 24, and none has a false gone report. In the two such runs that we traced, it was the last
 message, 400 s old, at those radios.
 
-**Since [the sweep](limited-sweep.md#open),** seeds 13 and 64 have 1 and 4 wrong gone reports, and 17 of the 96 seeds have those or a missing delivery. This regression is not traced.
+**Since [the sweep](limited-sweep.md#open),** seeds 13 and 64 have 1 and 4 wrong gone reports, and 17 of the 96 seeds have those or a missing delivery. The two weak radios had two attempts to renew their evidence, and those collided.
+With [earlier answers and routine filters](limited-repair.md#evidence), no seed has a wrong report, and 9 end with a missing delivery.
 
 **Test.** `test_limited_group_without_a_repeater_delivers_every_message`, an expected failure.

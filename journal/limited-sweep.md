@@ -80,6 +80,8 @@ Test: `test_position_crosses_five_limited_hops_within_20_minutes_of_a_cold_start
 
 ## Open
 
+[Later changes](limited-repair.md) fix most of this list, and have what is still open.
+
 These are worse than before the sweep:
 
 - At 25 hops, 3 of 6 seeds that chose nothing still have false gone reports (2 to 37), against none. They deliver 72%, against 52%. So the fix above is partial.

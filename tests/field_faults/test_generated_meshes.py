@@ -1,5 +1,6 @@
 """Generated meshes that have no fault."""
 
+import random
 from dataclasses import replace
 
 import pytest
@@ -37,7 +38,6 @@ def test_cold_start_of_25_limited_hops_gives_no_false_gone_report(tmp_path, seed
     assert mesh.finish().summary["false_gone_count"] == 0
 
 
-@expect_miss("journal/limited-sweep.md#open")
 def test_no_canyon_of_25_limited_hops_gives_a_false_gone_report(tmp_path):
     counts = []
     for seed in (31, 33, 34, 320004):
@@ -47,6 +47,28 @@ def test_no_canyon_of_25_limited_hops_gives_a_false_gone_report(tmp_path):
         settings = replace(scenario.settings, radio=RadioConfig(max_duty_cycle=0.01))
         setup = RunSetup(replace(scenario, settings=settings, events=()))
         summary = Simulation(setup, tmp_path / str(seed)).finish().summary
+        assert not summary["duty_cycle_limit"]["exceeding_nodes"]
+        counts.append(summary["false_gone_count"])
+    assert not any(counts), counts
+
+
+@expect_miss("journal/limited-repair.md#open")
+def test_no_cold_start_of_25_limited_hops_in_any_roster_order_gives_a_false_gone_report(tmp_path):
+    counts = []
+    for seed in (320004, 320006, 320012):
+        scenario = generate_scenario(
+            GeneratorSettings(20, Shape.CANYON, hop_count=25, duration_s=1500, seed=seed)
+        )
+        repeaters = list(scenario.nodes[:26])
+        random.Random(seed).shuffle(repeaters)
+        scenario = replace(
+            scenario,
+            settings=replace(scenario.settings, radio=RadioConfig(max_duty_cycle=0.01)),
+            nodes=(*repeaters, *scenario.nodes[26:]),
+            messages=tuple(each for each in scenario.messages if each.sender >= len(repeaters)),
+            events=(),
+        )
+        summary = Simulation(RunSetup(scenario), tmp_path / str(seed)).finish().summary
         assert not summary["duty_cycle_limit"]["exceeding_nodes"]
         counts.append(summary["false_gone_count"])
     check_limit(counts, 0, 150)

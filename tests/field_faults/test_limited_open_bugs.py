@@ -1,4 +1,4 @@
-"""What remains open under a duty cycle limit of 1%."""
+"""False gone reports and stalls under a duty cycle limit of 1%. Some remain open."""
 
 import math
 from itertools import combinations
@@ -59,10 +59,60 @@ def test_two_short_outages_of_a_limited_line_give_no_gone_report(tmp_path):
         assert result.violations == [], f"{seed=}"
 
 
+def list_wrong_answers(case, output_directory):
+    kinds = (each.kind for each in run_case(case, output_directory))
+    return [each for each in kinds if each not in TIMING_KINDS]
+
+
 @pytest.mark.slow
-@expect_miss("journal/limited-sweep.md#open")
+@expect_miss("journal/limited-repair.md#open")
 def test_no_message_stalls_in_an_overloaded_limited_group(tmp_path):
-    case = add_season(add_fire_day(create_case(2031)))
-    kinds = [each.kind for each in run_case(case, tmp_path) if each.kind not in TIMING_KINDS]
-    assert set(kinds) <= {ViolationKind.MESSAGE_STALLED, ViolationKind.HELD_MESSAGE_WITHHELD}
-    check_limit([len(kinds)], 0, 30)
+    counts = []
+    for seed in (2031, 320252, 320583, 320679):
+        case = add_season(add_fire_day(create_case(seed)))
+        kinds = list_wrong_answers(case, tmp_path / str(seed))
+        assert set(kinds) <= {ViolationKind.MESSAGE_STALLED, ViolationKind.HELD_MESSAGE_WITHHELD}
+        counts.append(len(kinds))
+    check_limit(counts, 0, 30)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", [2101, 2377])
+def test_message_of_a_lost_disk_arrives_in_a_limited_group(tmp_path, seed):
+    kinds = list_wrong_answers(add_season(add_fire_day(create_case(seed))), tmp_path)
+    assert ViolationKind.LOSS_WITHOUT_GAP_NOTICE not in kinds
+
+
+@pytest.mark.slow
+@expect_miss("journal/bug-limited-lost-disk-message-never-arrives.md")
+def test_message_of_a_lost_disk_arrives_in_an_overloaded_limited_group(tmp_path):
+    kinds = list_wrong_answers(add_season(add_fire_day(create_case(2107))), tmp_path)
+    loss_kind = ViolationKind.LOSS_WITHOUT_GAP_NOTICE
+    stall_kinds = {ViolationKind.MESSAGE_STALLED, ViolationKind.HELD_MESSAGE_WITHHELD}
+    assert set(kinds) <= {loss_kind, *stall_kinds}
+    check_limit([kinds.count(loss_kind)], 0, 15)
+
+
+def create_radio_chain(seed):
+    """Return a repeater with four radios, and a chain of two more behind the last of those."""
+    nodes = (
+        Node("repeater", NodeKind.REPEATER, 45, -120, 15, 27, ()),
+        *(Node(f"radio-{x}", NodeKind.HANDHELD, 45, -120, 1.5, 22, ("#all",)) for x in range(6)),
+    )
+    links = tuple(
+        Link(first, second, 125 if first == (0 if second <= 4 else second - 1) else math.inf)
+        for first, second in combinations(range(len(nodes)), 2)
+    )
+    settings = Settings(seed=seed, duration_s=1500, radio=RadioConfig(max_duty_cycle=0.01))
+    return Scenario("chain", settings, nodes, links=links)
+
+
+@expect_miss("journal/limited-repair.md#open")
+def test_cold_start_of_a_limited_chain_of_radios_gives_no_gone_report(tmp_path):
+    counts = []
+    for seed in (46, 76):
+        result = Simulation(RunSetup(create_radio_chain(seed)), tmp_path / str(seed)).finish()
+        kinds = {each.kind for each in result.violations}
+        assert kinds <= {ViolationKind.FALSE_GONE, ViolationKind.GONE_WHILE_CONNECTED}
+        counts.append(len(result.violations))
+    check_limit(counts, 0, 12)

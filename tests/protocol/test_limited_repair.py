@@ -71,6 +71,26 @@ def write_calls(mesh, count, interval_s=45):
         mesh.advance(interval_s)
 
 
+def replace_disk(mesh, node):
+    for action in ("crash", "wipe", "start"):
+        mesh.apply_action(action, [node])
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_old_message_that_only_a_radio_holds_reaches_a_reader_that_was_off(seed):
+    mesh = start_star(seed)
+    mesh.apply_action("crash", ["cho"])
+    mesh.send_message("ana", "#all", "before the wipe")
+    for index in range(100):  # So that it is among neither the relay's nor the topic's newest.
+        mesh.advance(10)
+        mesh.send_message("ben", "#all", str(index))
+    mesh.advance(600)
+    mesh.apply_action("crash", ["ana"])
+    replace_disk(mesh, "ridge")
+    mesh.apply_action("start", ["cho"])
+    mesh.wait_until(lambda: "before the wipe" in read_texts(mesh, "cho"), 1200, 10)
+
+
 def test_radio_gets_a_message_from_its_neighbours_without_any_sign_of_it(monkeypatch):
     monkeypatch.setattr(LimitedRelay, "add_records", lambda *_, **__: [])
     monkeypatch.setattr(LimitedRelay, "add_repair", lambda *_: None)
@@ -90,6 +110,20 @@ def test_messages_cross_a_repeater_that_calls_keep_below_the_balance_for_mail(se
     mesh.send_message("ana", "ben", "copy")
     write_calls(mesh, 20, 60)
     assert read_texts(mesh, "ben") == ["copy"]
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_wiped_radio_without_a_wall_clock_joins_a_busy_mesh_within_eight_minutes(seed):
+    mesh = start_star(seed, are_radios_hidden=True)
+    for index in range(8):
+        mesh.write_cell("ana", EmergencyWrite(f"trapped {index}"))
+        mesh.advance(60)
+    mesh.apply_action("clock_unset", ["ben"])
+    replace_disk(mesh, "ben")
+    for index in range(8):
+        mesh.write_cell("ana", EmergencyWrite(f"still trapped {index}"))
+        mesh.advance(60)
+    assert mesh.get_node("ben")._state.presence.heard_us[0] > 0
 
 
 def test_busy_repeater_sends_the_clock_in_each_sweep():
