@@ -228,7 +228,7 @@ F stands for `--fire-day`, R for `--roster` and S for `--season`.
 |---|---|---|
 | 1000656, 1004506 FRS | The reader had left the channel before it skipped the message. The checker asked that only of the first later message, which was of another disk | It asks it of each later message |
 | 1004871 FRS | A message that followed a reset notice in the same sync counted as before it | It takes the order of the inbox |
-| 1002803 FRS | The last send before a restore had no body, and no successor that proved its sync, so the ring seemed one short | It counts if the node ran for longer than a sync. We first took the expiry for that proof, which a second reader (a model) showed to be circular |
+| 1002803 FRS | The last send before a restore had no body, and no successor that proved its sync, so the ring seemed one short | It counts if the node ran for longer than five queued syncs. We first took the expiry for that proof, which a second reader (a model) showed to be circular |
 
 The first test showed a hole as well: after a reset notice, the checker let a lost disk's message skip one of its own session in silence. That is now `loss_without_gap_notice`.
 

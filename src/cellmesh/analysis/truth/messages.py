@@ -13,7 +13,7 @@ import numpy as np
 from cellmesh.analysis.history.reading import NULL, Event, History
 from cellmesh.analysis.history.schema import EventType, MessageKey
 from cellmesh.analysis.intervals import NEVER_US, SECOND_US, Integers, IntervalSet
-from cellmesh.analysis.truth.lifecycle import SYNC_DURATION_US
+from cellmesh.analysis.truth.lifecycle import MAX_REPORT_DELAY_US
 from cellmesh.analysis.truth.roster import RosterHistory
 
 RING_SIZE = 128
@@ -263,7 +263,7 @@ class MessageLedger:
             if event.type is EventType.MESSAGE_SENT
             and following.type is not EventType.MESSAGE_SENT
             and event.node == following.node
-            and following.time_us > event.time_us + SYNC_DURATION_US
+            and following.time_us > event.time_us + MAX_REPORT_DELAY_US
         }
 
     def _read_known_predecessors(self, history: History) -> None:
