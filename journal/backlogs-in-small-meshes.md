@@ -127,3 +127,8 @@ One seed decides much of the first row. So recruitment is not what limits these 
 
 **The fault search,** on about 4,450 fresh seeds outside duty cycle limits, had stalls in 34 of 300 medium cases before. With the first row and [the rules against luck](bug-repair-waits-for-luck.md), it had 19 of 316.
 In small and tiny ones the count rose from 5 to 16. Lost messages that wait for a holder fell from 9 to under 4 at the same time, so some may only have changed their kind.
+
+On 26 further medium seeds with `--fire-day --roster`, and with all changes, messages were missing after 300 s of quiet in 5 instead of 7, and after 1,200 s in none instead of one.
+Cells were still missing after 1,600 s in two, against one.
+
+**The live audit** then passed on `crew` with seeds 1 to 3, and on `district` with seeds 1 and 2. One run of `crew` needed 590 of its 600 s.

@@ -28,3 +28,12 @@ After two failed extra frames, or at once behind a radio of a dense mesh, a requ
 **Not kept.** A relaying radio summarized its child's topics whenever the child named it. The parent seldom hears that frame, and the traced case did not change.
 
 **Tests.** The last two of `tests/protocol/test_dense_repair.py`, `tests/protocol/test_handover.py`, and `test_rows_and_answers_do_not_starve_each_other`.
+
+## Open
+
+Only messages are handed over without a filter. In seed 344049 of `--fire-day --roster`, three cells of 24 radios behind one relaying radio had not reached any of nine repeaters after 1,600 s of quiet.
+That radio's windows arrive, but it offers a cell only for a repeater's random filter of that range. Not tried: track such cells as `overheard.py` tracks messages.
+`test_relayed_status_reaches_the_repeaters_without_a_sweep` is an expected failure.
+
+A later run of the valley, with all changes, had no stall and a p99 of 187 s. One radio lacked two messages of the last eight minutes at its end.
+`blackout` still ends with about 20 copies that a reader cannot show, against 15 before. They are not traced.
