@@ -65,7 +65,8 @@ def test_relayed_status_reaches_the_repeaters_without_a_sweep(monkeypatch):
                 mesh.set_link_blocked("bridge", name, False)
 
             def has_status(mesh=mesh, status=status):
-                assert (copy := mesh.read_cell("base", "far", STATUS)) in (None, status)
+                copy = mesh.read_cell("base", "far", STATUS)
+                assert copy in (None, status)
                 return copy == status
 
             delays_s.append(measure_wait_s(mesh, has_status, 300, 10))
