@@ -1,6 +1,6 @@
 """Groups that each hold revocations which the other lacks, and the queries that join them."""
 
-from itertools import combinations
+from itertools import combinations, pairwise
 
 import pytest
 
@@ -14,6 +14,7 @@ from cellmesh.protocol.wire.key_query_codec import (
     decode_query,
     encode_query,
 )
+from cellmesh.scenario.model import RadioConfig
 from tests.field_faults.test_key_changes import has_revocation, start_linked_mesh
 from tests.field_faults.test_roster import SWITCH_TIMEOUT_S, change_roster, read_key, wait_for_text
 from tests.support.open_bugs import check_limit, expect_miss, measure_wait_s
@@ -76,6 +77,33 @@ def measure_notice_delay_s(seed):
 @expect_miss("journal/bug-keys-stay-split.md")
 def test_shutdown_is_reported_within_two_minutes_across_a_late_revocation():
     check_limit([measure_notice_delay_s(seed) for seed in range(1, 4)], 120, 600)
+
+
+def measure_limited_spread_s(seed):
+    """Three repeaters in a line at a duty cycle of 0.01 carry more messages than they can."""
+    repeaters, radios = [f"ridge-{index}" for index in range(3)], ["ana", "cho", "ben"]
+    pairs = [*pairwise(repeaters), *zip(repeaters, radios, strict=True)]
+    radio = RadioConfig(max_duty_cycle=0.01)
+    mesh = start_linked_mesh([*repeaters, *radios, *LOST[:2]], pairs, seed=seed, radio=radio)
+    mesh.advance(600)
+    start_s = 1800
+    for time_s in range(0, start_s + 1500, 30):
+        if time_s % 90 == 0:
+            text = f"report {time_s}: crew holds the line at the north flank, all well"
+            mesh.send_message(radios[time_s // 90 % len(radios)], "#all", text)
+        if time_s - start_s in (0, 60):
+            change_roster(mesh, "revoke", LOST[time_s > start_s])
+        mesh.advance(30)
+        if time_s > start_s + 60 and has_revocation(mesh, repeaters + radios, LOST[1]):
+            assert not any(mesh.get_owner("ben", x).is_revoked for x in repeaters + radios)
+            return time_s + 30 - start_s
+    return None
+
+
+@pytest.mark.slow
+@expect_miss("journal/bug-keys-stay-split.md")
+def test_revocation_precedes_its_key_change_in_an_overloaded_limited_line():
+    check_limit([measure_limited_spread_s(seed) for seed in range(1, 21)], 300, 1500)
 
 
 def inject_query(mesh, receiver, sender, query):
