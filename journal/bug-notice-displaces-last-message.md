@@ -13,4 +13,7 @@
 | Notices last, once a relay has echoed the own one | 25 | 6 |
 | **Notices always last** | 22 | 1 |
 
+**Open.** A stop lasts 30 s, which is often too few windows for two long messages. The tester's script on real processes still misses 13 and 10 of 16, against 4 and 8 before the spreading, so a part of the regression
+may remain. We did not trace that. Test: `test_long_messages_leave_two_radios_that_stop_with_their_repeater`.
+
 **Test.** `test_long_message_leaves_a_radio_that_stops_with_its_repeater`.

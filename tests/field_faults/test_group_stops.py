@@ -5,9 +5,12 @@ import pytest
 from cellmesh.node.writes import StatusWrite
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.scenario.generator import GeneratorSettings, generate_scenario
+from cellmesh.scenario.model import Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
-from tests.support.open_bugs import check_limit, expect_miss
+from tests.support.inbox import read_texts
+from tests.support.open_bugs import check_limit, expect_miss, finish_without_violation
+from tests.support.raw_text import create_raw_text
 
 
 @pytest.fixture
@@ -35,3 +38,25 @@ def stop_group(tmp_path):
 @expect_miss("journal/shutdown-notice-spread.md")
 def test_stop_of_three_quarters_of_a_hundred_radios_is_reported_in_two_minutes(stop_group):
     check_limit([stop_group(100)], promised=0, tolerated=0.3)
+
+
+@expect_miss("journal/bug-notice-displaces-last-message.md")
+def test_long_messages_leave_two_radios_that_stop_with_their_repeater(tmp_path):
+    nodes = [Node("ridge", NodeKind.REPEATER, 45, -120, 15, 27, ())]
+    nodes += (
+        Node(f"radio-{index}", NodeKind.HANDHELD, 45 + index / 2000, -120, 1.5, 22, ("#all",))
+        for index in range(1, 6)
+    )
+    missing_count = 0
+    for seed in range(8):
+        settings = Settings(seed=seed, warmup_s=100, duration_s=700)
+        mesh = Simulation(RunSetup(Scenario("crew", settings, tuple(nodes))), tmp_path / str(seed))
+        mesh.advance(500)
+        texts = {sender: create_raw_text(50, sender) for sender in (4, 5)}
+        for sender, text in texts.items():
+            mesh.send_message(sender, "#all", text)
+        mesh.apply_action("shutdown", [0, *texts])
+        mesh.advance(120)
+        missing_count += sum(text not in read_texts(mesh, 1) for text in texts.values())
+        finish_without_violation(mesh)
+    check_limit([missing_count], 0, 12)
