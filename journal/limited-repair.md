@@ -29,6 +29,9 @@ Announcements in place of all key queries gave false gone reports in 4 of 53 cas
 **Cost.** A radio sends a filter every 405 s or more, and a relay the clock in every sweep. In valleys of 100 radios the median message took 73 and 162 s, against 25 and 245 s,
 and the position p95 is 3,700 s, against 2,700 and 3,700.
 
+Of 66 cases among seeds 324000 to 325600, which chose nothing, 45 gave a wrong answer before and 30 after: 11 and 8 a false gone report, and 17 and 10 a stall after 1,500 s more.
+The later figures include other changes of this version.
+
 ## Evidence
 
 Two outages of a line of 8 repeaters gave false gone reports in 5 of 12 runs, and now in none of 12; an earlier variant had 1 of 30.
@@ -67,8 +70,10 @@ Over half of the lost frames were collisions with a neighbour, and the last row 
 
   That is no bound for a mesh in which radios reach each other, and the protocol is not at it: of a busy relay's airtime, 38% is preambles and envelopes, 19% new records and 17% records that
   no receiver lacked. Some cases still stall 35 minutes after their last fault. Test: `test_no_message_stalls_in_an_overloaded_limited_group`.
-- **Revocations.** Each takes a second of airtime at each hop, and a node that boots can announce one only after 210 s. Several within minutes, beside calls, give false gone reports: in 3 of 53 fresh cases with `--roster`.
+- **Revocations.** Each takes a second of airtime at each hop, and a node that boots can announce one only after 210 s. Several within minutes, beside calls, give false gone reports: in 3 of 53 fresh cases with `--roster`, and 7 of 35 others had a false gone report of some cause.
+  Test: `test_revocations_beside_calls_give_no_gone_report_in_a_limited_group`.
 - **Radios behind radios.** A tester (a model) saw a cold start in which the first radio of such a chain sent no turn for 24 minutes. 2 of 120 seeds have false gone reports; we did not trace them.
   Test: `test_cold_start_of_a_limited_chain_of_radios_gives_no_gone_report`.
 - **Shutdown notices** are late where the only relay that has one lacks the airtime. A stop [just after a restart](bug-shutdown-notice-lost.md) is unchanged: a frame needs 42 s of accrual, and the node has 30.
 - **A sole repeater.** After it restarts, the slowest message takes 467 s on average, against 601, and an urgent one 113 s, against 295. After it dies, they take 536 and 182 s, against 946 and 411.
+  A boot starts with an empty bucket. Test: `test_message_crosses_a_limited_repeater_within_two_minutes_of_its_restart`.

@@ -18,10 +18,11 @@ from cellmesh.scenario.model import (
 )
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
-from cellmesh.soak.case import add_fire_day, add_season, create_case
+from cellmesh.soak.case import add_fire_day, add_roster_changes, add_season, create_case
 from cellmesh.soak.execution import run_case
 from cellmesh.soak.findings import TIMING_KINDS
-from tests.support.open_bugs import check_limit, expect_miss
+from tests.support.inbox import read_texts
+from tests.support.open_bugs import check_limit, expect_miss, measure_wait_s
 
 REPEATER_COUNT = 8
 NODE_COUNT = 3 * REPEATER_COUNT
@@ -116,3 +117,28 @@ def test_cold_start_of_a_limited_chain_of_radios_gives_no_gone_report(tmp_path):
         assert kinds <= {ViolationKind.FALSE_GONE, ViolationKind.GONE_WHILE_CONNECTED}
         counts.append(len(result.violations))
     check_limit(counts, 0, 12)
+
+
+@pytest.mark.slow
+@expect_miss("journal/limited-repair.md#open")
+def test_revocations_beside_calls_give_no_gone_report_in_a_limited_group(tmp_path):
+    counts = []
+    for seed in (320947, 321123, 2001492):
+        case = add_season(add_roster_changes(add_fire_day(create_case(seed))))
+        kinds = list_wrong_answers(case, tmp_path / str(seed))
+        gone_kinds = {ViolationKind.FALSE_GONE, ViolationKind.GONE_WHILE_CONNECTED}
+        stall_kinds = {ViolationKind.MESSAGE_STALLED, ViolationKind.HELD_MESSAGE_WITHHELD}
+        assert set(kinds) <= gone_kinds | stall_kinds
+        counts.append(sum(each in gone_kinds for each in kinds))
+    check_limit(counts, 0, 30)
+
+
+@expect_miss("journal/limited-repair.md#open")
+def test_message_crosses_a_limited_repeater_within_two_minutes_of_its_restart():
+    mesh = Simulation(RunSetup(create_radio_chain(1)))
+    mesh.advance(1000)
+    for action in ("crash", "start"):
+        mesh.apply_action(action, ["repeater"])
+    mesh.send_message("radio-0", "radio-1", "copy")
+    delay_s = measure_wait_s(mesh, lambda: read_texts(mesh, "radio-1") == ["copy"], 780, 10)
+    check_limit([delay_s], 120, 780)
