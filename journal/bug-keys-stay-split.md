@@ -8,7 +8,8 @@
   3. The groups cannot read each other's claims of turns, and an announcement is longer than a turn. At a repeater between both, over 90% of them collided.
 - **Fix:** A node announces what the sender of any refused frame is not known to hold, until that sender is heard with it. A report-sized query first tells both what the other has, and keeps their neighbours silent for the reply.
   [key-announcements.md](key-announcements.md#queries) has the options, the figures and the cost. No frame under another key is accepted, as before.
-- **Afterwards:** None of those six seeds has a wrong gone report. At a duty cycle of 0.01, 36 directed runs took 408 s on average instead of 659 s, and at a loss of 60%, 40 took 200 s instead of 416 s before the queries.
+- **Afterwards:** None of the first five seeds had a wrong gone report. Neither had 9102990 in two versions, but a later one has 14 `gone_while_connected` again: its overloaded canyon
+  spreads the revocations in 470 and 550 s, and each overruns its key change by about 4 minutes. At a duty cycle of 0.01, 36 directed runs took 408 s on average instead of 659 s, and at a loss of 60%, 40 took 200 s instead of 416 s before the queries.
   Five radios that had each signed one revocation never joined in 30 minutes, and now take 50 to 105 s. With 24 revocations in one record, a link takes 85 to 90 s instead of 155 to 445 s.
 - **Tests:** `tests/field_faults/test_key_splits.py`.
 - **Open:** A late revocation still cuts the mesh for 20 to 60 s a hop, and for up to 8 minutes in all in a canyon on two clocks. `test_shutdown_is_reported_within_two_minutes_across_a_late_revocation` is expected to fail.
