@@ -23,3 +23,9 @@ So the first of those two fixes gains nothing by itself in this mesh, whose shor
 A first version filled each idle turn with the filter, which took a third of a repeater's airtime.
 
 **Tests.** `tests/protocol/test_repair_progress.py`. [The backlogs](backlogs-in-small-meshes.md#a-second-attempt) are another matter.
+
+## In a long canyon
+
+**Found by** the slow tests, after these changes: one reader of `test_long_canyon_converges_within_two_minutes_of_quiet` never got a status.
+Outside small and dense meshes a radio requested cells once for each summary, in an extra frame, and six such requests were lost. It now requests them as it does mail.
+That test's ten seeds then converge in 196 to 560 s. Test: `test_radio_of_a_long_canyon_repeats_its_request_for_cells`.

@@ -263,3 +263,13 @@ def test_radio_behind_a_radio_among_many_repeaters_asks_its_peers(cho, reader, t
     reader.repair.note_repeater_count(0, reader.stack.now_us)
     assert reader.repair.absences.is_dense
     assert not reader.repair.summarizer.has_counts
+
+
+def test_radio_of_a_long_canyon_repeats_its_request_for_cells(cho, relay, reader, monkeypatch):
+    monkeypatch.setattr(reader.stack.grid, "is_small", False)
+    relay.merge_records(cho.write_status("on the ridge"))
+    relay.repair.summarizer.has_counts, reader.offers.relay_count = False, 2
+    reader.advance_in_contact(120)
+    reader.repair.note_repeater_count(2, reader.stack.now_us)
+    reader.receive_summary(relay, CELLS_TOPIC)
+    assert sum(bool(reader.take_requests()) for _ in range(10)) == 3

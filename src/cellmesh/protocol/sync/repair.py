@@ -512,7 +512,8 @@ class Repair:
         """Return whether a radio repeats its requests for `topic`, and may take a window."""
         if topic == ROWS_TOPIC:  # No later row replaces a lost one.
             return self.absences.is_dense
-        return topic >= 0 or (topic == CELLS_TOPIC and self._grid.is_small)
+        is_sparse = not (self.is_relay or self._is_dense_reader() or self._grid.are_turns_limited)
+        return topic >= 0 or (topic == CELLS_TOPIC and (self._grid.is_small or is_sparse))
 
     def _is_premature(self, topic: int, now_us: int) -> bool:
         """Return whether differences in `topic` would recur, or would only be apparent.
