@@ -112,9 +112,10 @@ class KeyAnnouncer:
         self, payload: bytes, margin_db: float, request_us: int, now_us: int
     ) -> None:
         """Take a frame that `Framer` has refused. Raises MalformedFrameError."""
-        self._margins_db[read_sender(payload)] = margin_db
         announcement_key = self._framer.keys.announcement_key
         opened = open_frame(announcement_key, payload, 0) if has_clock_header(payload) else None
+        if opened or self._holders.list_revocations(now_us):  # Otherwise it prompts nothing.
+            self._margins_db[read_sender(payload)] = margin_db
         if opened is None:
             self._receive_other_key(payload, request_us, now_us)
             return
