@@ -24,7 +24,7 @@ Later versions are measured against these commits.
 |---|---|
 | Safety rules | [The core](core.md), [repair](repair.md), [the roster](roster.md), [places](places.md), [urgent messages and confirmations](urgent-and-confirmations.md), [calls for help](calls.md), [the inbox](inbox-by-message-id.md), [merged roster changes](merged-roster-changes.md), [wrong answers](wrong-answers.md), [open message bugs](open-message-bugs.md), [the promises against the requirements](promise-review.md) |
 | Transport | [Slotted gossip](slotted-gossip.md), [a leaner transport](lean-transport.md), [sweeps of its settings](transport-sweeps.md), [what each rule gains](ablation.md), [what fills a turn](exposure.md), [the message path](message-path.md), [message direction](message-direction.md), [zone coverage](zone-coverage.md), [crew reports](crew-reports.md), [the price of liveness](price-of-liveness.md) and [of a relay's own sets](price-of-own-sets.md), [repair in dense meshes](repair-in-dense-meshes.md), [backlogs in small ones](backlogs-in-small-meshes.md), [repair among peers](peer-repair.md), [where messages wait](where-messages-wait.md), [messages that only radios hold](messages-that-only-radios-hold.md), [key announcements](key-announcements.md), [overload](overload.md), [the missed marks](marks.md), [the cold start](cold-start.md), [deep meshes](deep-meshes.md), [leaf relays](leaf-relays.md), [text compression](text-compression.md), [erasure-coded fragments](erasure-coded-fragments.md), [shutdown notices](shutdown-notice-spread.md), [weak links](weak-links-at-full-size.md) |
-| Channel access | [Time at the limits](time-at-the-limits.md), [the slot grid](slot-grid.md), [sharing turns](turn-assignment.md), [measured links](measured-links.md), [backlogs in the window](window-backlogs.md), [the limited sweep](limited-sweep.md), [limited airtime](limited-airtime.md), [the least duty cycle](minimum-duty-cycle.md) |
+| Channel access | [Time at the limits](time-at-the-limits.md), [the slot grid](slot-grid.md), [sharing turns](turn-assignment.md), [measured links](measured-links.md), [backlogs in the window](window-backlogs.md), [the limited sweep](limited-sweep.md), [repair under a limit](limited-repair.md), [limited airtime](limited-airtime.md), [the least duty cycle](minimum-duty-cycle.md) |
 | Storage | [The durable store](durable-store.md), [conversion](conversion.md), [backup and restore](backup-and-restore.md), [inbox identity](inbox-identity.md) |
 | Live mesh | [Timing](live-timing.md), [a slow host](slow-host.md), [the serial modem](serial-modem.md), [the transport between machines](machine-transport.md) |
 | Gateways | [Design](gateways.md), [unusual cases](gateway-rules.md), [alarms](alarms.md), [TAK and MQTT](tak-and-mqtt.md), [the base map](base-map.md), [mesh health](mesh-health.md), [drafts and last values](page-drafts-and-last-values.md), [under faults](gateways-under-faults.md) |

@@ -62,3 +62,7 @@ The longest of 24 runs fell from 170 to 45 s.
 
 **Tests.** `tests/protocol/test_group_discovery.py`. Its first version allowed 8 minutes, which 2% of the runs miss, one of its own seeds among them; it now requires the join within the
 gone timeout, and an expected failure requires 2 minutes.
+
+**What the boundary rule costs in trust.** A frame of another clock cannot be authenticated, so the rule reads the sender's address from any header. A forged one can make a radio of an incomplete group relay for 30 minutes.
+It changes no record, clock or evidence, and whoever can send it can also jam. But it breaks the rule that a forged frame changes nothing. Taking the rule back would bring back the groups that never join, which need no attacker.
+Test: `test_forged_header_of_a_missing_repeater_changes_nothing`.

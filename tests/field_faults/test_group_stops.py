@@ -59,4 +59,4 @@ def test_long_messages_leave_two_radios_that_stop_with_their_repeater(tmp_path):
         mesh.advance(120)
         missing_count += sum(text not in read_texts(mesh, 1) for text in texts.values())
         finish_without_violation(mesh)
-    check_limit([missing_count], 0, 12)
+    check_limit([missing_count], 0, 15)

@@ -6,11 +6,13 @@ from dataclasses import replace
 import pytest
 
 from cellmesh.node.writes import StatusWrite
+from cellmesh.protocol.access.discovery import GroupDiscovery
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.wire import crypto, envelope
 from cellmesh.protocol.wire.frames import Rows, Update
 from tests.support.detached_node import DetachedNode
+from tests.support.open_bugs import check_limit, expect_miss
 from tests.support.protocol_stack import ProtocolStack
 
 HEADER_FORMS = pytest.mark.parametrize("has_clock", [False, True], ids=["short", "with clock"])
@@ -160,3 +162,19 @@ def test_replayed_frames_change_no_view_and_prove_no_liveness(mesh, actions):
         assert not reader.node.receive_frame(reader.now_us, frame.payload, -90)
     assert reader.node.take_effects() is None
     assert reader.node.list_owners(reader.now_us) == expected
+
+
+@expect_miss("journal/bug-crew-never-joins.md")
+def test_forged_header_of_a_missing_repeater_changes_nothing(start_mesh, monkeypatch):
+    """Such a header is all that a group on another clock can read of its neighbour."""
+    mesh = start_mesh(duration_s=2000)
+    sender = ProtocolStack(mesh.get_host("ridge").provisioning)
+    mesh.apply_action("crash", ["ridge"])
+    mesh.advance(1200)
+    reader = DetachedNode(mesh, "ben")
+    slot = reader.wait_for_slot(kind=SlotKind.WINDOW)
+    payload = sender.seal_items(slot, [])
+    addresses = []
+    monkeypatch.setattr(GroupDiscovery, "note_sender", lambda _, x, __: addresses.append(x))
+    reader.assert_ignored([payload[:-1] + bytes([payload[-1] ^ 1])])  # All else is unchanged.
+    check_limit([addresses.count(sender.address)], 0, 1)
