@@ -44,3 +44,8 @@ fall from 65 bytes to between 13 and 37. A reader has a mean of 3 owners over 42
 
 `millbrook`'s position p95, as the mean of seeds 1 to 4: 213 s before, 228 s with the second rules, and 218 s without the early vouching. A vouched set displaces up to three repeated fixes, and about one report in six has one.
 We kept it, because it is what lowers the old evidence. One report in fifteen also vouched for a repeater, needlessly: only sets date those, and a set is 3 to 6 minutes old. That now waits 7 minutes.
+
+
+## The frozen transport
+
+At f3908274, `churn` has 0, 1, 3, 2 and 0 false gone reports on seeds 1 to 5, and no other wrong report. The other 12 reference scenarios that ran, `north` and `south` have none on three seeds. `thousand` did not finish.

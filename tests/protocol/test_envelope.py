@@ -177,4 +177,4 @@ def test_forged_header_of_a_missing_repeater_changes_nothing(start_mesh, monkeyp
     addresses = []
     monkeypatch.setattr(GroupDiscovery, "note_sender", lambda _, x, __: addresses.append(x))
     reader.assert_ignored([payload[:-1] + bytes([payload[-1] ^ 1])])  # All else is unchanged.
-    check_limit([addresses.count(sender.address)], 0, 1)
+    check_limit([len(set(addresses))], 0, 1)
