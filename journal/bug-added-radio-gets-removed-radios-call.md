@@ -8,3 +8,5 @@
 - **Rejected:** Keying everything by address. MQTT's topics are names, and two rows with one name would still mislead.
 - **Limit:** The removed radio's past events, and its last known places, keep the name that they had.
 - **Test:** `test_radio_that_gets_a_removed_radios_name_does_not_get_its_call`.
+
+**Cost.** The removed radio's past events and places keep the name.

@@ -15,3 +15,6 @@ mistake, and are verified too.
 
 - **Cost:** one damaged gateway file stops each whole backup until it is moved away, and a backup reads each log twice.
 - **Limit:** nothing verifies the network key of `radio.json`, or of a mesh that 0.3.0 or earlier created.
+
+**Pages that are never used count as damage.** A script that faked a large log with such pages now gets a refusal, and we first meant to accept them. But a lost write of a table's root page gives the same message,
+and left 1 row of 501 in a trial. A real log of 2.2 GB backs up.

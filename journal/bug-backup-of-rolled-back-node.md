@@ -6,3 +6,5 @@
 - **Fix:** a backup also includes the mirror of a stopped node if its next boot would take a write from it.
 - **Not chosen:** including every mirror. An unreadable one would then stop the backup of an intact database.
 - **Test:** `test_backup_of_a_node_that_a_copy_rolled_back_has_the_later_own_cells`.
+
+**Cost.** None is known; it was not measured.

@@ -8,3 +8,5 @@
   cable, and the database is then whole. The node stays stopped.
 - **Limit:** SQLite reports some read errors as corruption, and those can give an empty boot, as before.
 - **Tests:** `test_unreadable_database_is_rebuilt`, `test_unreadable_database_stays_if_the_file_lacks_a_commit`.
+
+**Cost.** None is known; it was not measured.

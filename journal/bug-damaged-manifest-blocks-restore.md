@@ -9,3 +9,5 @@
   Deleting it then helps.
 - **Tests:** `test_restore_replaces_a_lost_manifest_and_retires_the_later_radio`,
   `test_unreadable_manifest_admits_no_foreign_backup`.
+
+**Cost.** None is known; it was not measured.

@@ -7,3 +7,5 @@
 - **Fix:** The page asks in a `<dialog>` element. Since it now keeps updating behind a question, each action takes its call or place from before it.
   **Cancel** has the focus in a confirmation, and the second click of a double click is ignored.
 - **Test:** `test_call_sounds_while_a_dialog_is_open`. The tests that answered the browser's dialogs now answer these.
+
+**Cost.** None is known; it was not measured.

@@ -11,3 +11,5 @@
   strips of zeros, because a cropped file can have nodes in one.
 - **Limit:** masts or radios that mostly stand on low ground are still refused until the column is renamed. A tile edge
   whose row also crosses a sea still voids every zero.
+
+**Cost.** A summit among as many masts of its kind is read as a mast, as before the refusal.

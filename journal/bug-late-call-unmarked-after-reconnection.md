@@ -8,3 +8,5 @@
 - **Fix:** Missed alerts go first. Neither gateway can know what a client had before, so the alert of an ended call now says "That radio has made a
   later call" whenever that is so.
 - **Test:** `test_returning_user_gets_its_missed_calls_marked_and_the_present_one_last`, `test_meshtastic_call_says_that_it_is_not_the_newest_after_a_reconnection`.
+
+**Cost.** None is known; it was not measured.

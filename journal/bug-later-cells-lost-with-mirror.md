@@ -12,3 +12,5 @@ A restored node gets its later cells from the cell mirror. A model tester found 
 - **Limit:** a database that 0.3.0 or earlier wrote last gives no mirror. Those releases have no `backup`.
 - **Tests:** `test_backup_of_a_restored_mesh_has_the_later_own_cells`,
   `test_restore_keeps_the_later_own_cells_without_a_valid_mirror`.
+
+**Cost.** None is known; it was not measured.

@@ -9,3 +9,5 @@
 **Fix.** Only a repeater's echo or three other carriers end the offer. Children name their parent in each window. The average is now 182 s.
 
 **Test.** `test_urgent_message_crosses_a_line_of_radios_whose_repeater_has_died`.
+
+**Cost.** Not measured by itself. [Repair under a limit](limited-repair.md) has that of all its rules together.

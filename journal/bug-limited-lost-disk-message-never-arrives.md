@@ -9,3 +9,5 @@
 **Fix.** Filters recur, and [every holder answers](limited-repair.md). Seed 2107 still has 9 such findings, against 5, and one message is missing after 77 minutes. Under overload the finding also appears in 3 of 53 fresh cases; in two of those the message arrives within 1,500 s more.
 
 **Test.** `test_message_of_a_lost_disk_arrives_in_a_limited_group`, `test_radio_gets_a_message_from_its_neighbours_without_any_sign_of_it`. Expected failure: `test_message_of_a_lost_disk_arrives_in_an_overloaded_limited_group`.
+
+**Cost.** Not measured by itself. [Repair under a limit](limited-repair.md) has that of all its rules together.

@@ -9,3 +9,5 @@
 **Fix.** Relayed calls leave two thirds of a frame, which delays one by 28 s at most. A new notice travels as a call. Seed 81186 and four others of 13 still had a late report; we did not trace them again.
 
 **Test.** `test_repeater_that_calls_have_drained_sends_its_shutdown_notice`.
+
+**Cost.** Not measured by itself. [Repair under a limit](limited-repair.md) has that of all its rules together.

@@ -6,3 +6,5 @@
 - **Fix:** The gateway does so too.
 - **Not changed:** An alert and `/sos` still wait in the socket. The library awaits no answer to an alert, so its refusal would go unnoticed, and a late call is better than none.
 - **Test:** `test_text_is_not_left_in_the_socket_of_a_frozen_node`.
+
+**Cost.** Such a text has to be sent again. Alerts and `/sos` may still run late, on purpose.

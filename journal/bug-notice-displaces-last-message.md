@@ -17,3 +17,5 @@
 may remain. We did not trace that. Test: `test_long_messages_leave_two_radios_that_stop_with_their_repeater`.
 
 **Test.** `test_long_message_leaves_a_radio_that_stops_with_its_repeater`.
+
+**Cost.** No notice was late in those runs. It was not measured with a backlog, or in a large mesh.

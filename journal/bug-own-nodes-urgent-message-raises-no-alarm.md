@@ -9,3 +9,5 @@
 - **Rejected:** An alarm for the page's own messages too. The coordinator would have to silence each of her urgent orders.
 - **Limit:** TAK, MQTT and Meshtastic clients get the node's inbox, so they do not see what other clients of that node send.
 - **Test:** `test_urgent_message_of_another_client_of_the_same_node_raises_an_alarm`.
+
+**Cost.** `cellmesh send --urgent` at that node also alarms its page.

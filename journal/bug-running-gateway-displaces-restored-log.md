@@ -6,3 +6,5 @@
   The restore wrote that file first and the gateways' files last, so it kept the gateway's new log as the later one.
 - **Fix:** the gateways' files are restored before the manifest. The buffered records then go into the backup's log.
 - **Test:** `test_running_gateway_appends_to_the_log_of_a_lost_directory`.
+
+**Cost.** None is known; it was not measured.

@@ -9,3 +9,5 @@
   `test_alert_from_while_the_gateway_was_stopped_reaches_the_mesh` showed it.
 - **Still open:** [The alert itself is lost](bug-tak-alert-dropped.md) until its user repeats it.
 - **Test:** `test_outage_ends_when_the_server_answers`.
+
+**Cost.** None is known; it was not measured.

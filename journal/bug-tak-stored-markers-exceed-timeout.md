@@ -8,3 +8,5 @@
 - **Rejected:** Counting events as progress at all times. A server that sends but no longer reads would never be noticed.
 - **Limit:** The gateway sends nothing before the first pong, so a call waits for the stored markers once: 35 s here.
 - **Test:** `test_only_stored_events_postpone_the_timeout_of_a_pong`.
+
+**Cost.** At each connection, a call waits once for the server's stored markers: 35 s for 640 at 64 kbit/s.
