@@ -70,6 +70,9 @@ def test_no_cold_start_of_25_limited_hops_in_any_roster_order_gives_a_false_gone
         )
         summary = Simulation(RunSetup(scenario), tmp_path / str(seed)).finish().summary
         assert not summary["duty_cycle_limit"]["exceeding_nodes"]
+        kinds = summary["safety_violation_counts"].keys()
+        assert kinds <= {"gone_while_connected", "message_stalled"}  # The chain is overloaded.
+        assert summary["late_gone_count"] == 0
         counts.append(summary["false_gone_count"])
     check_limit(counts, 0, 150)
 

@@ -22,7 +22,12 @@ from cellmesh.soak.case import add_fire_day, add_roster_changes, add_season, cre
 from cellmesh.soak.execution import run_case
 from cellmesh.soak.findings import TIMING_KINDS
 from tests.support.inbox import read_texts
-from tests.support.open_bugs import check_limit, expect_miss, measure_wait_s
+from tests.support.open_bugs import (
+    check_limit,
+    expect_miss,
+    finish_without_violation,
+    measure_wait_s,
+)
 
 REPEATER_COUNT = 8
 NODE_COUNT = 3 * REPEATER_COUNT
@@ -81,7 +86,7 @@ def test_no_message_stalls_in_an_overloaded_limited_group(tmp_path):
 @pytest.mark.parametrize("seed", [2101, 2377])
 def test_message_of_a_lost_disk_arrives_in_a_limited_group(tmp_path, seed):
     kinds = list_wrong_answers(add_season(add_fire_day(create_case(seed))), tmp_path)
-    assert ViolationKind.LOSS_WITHOUT_GAP_NOTICE not in kinds
+    assert set(kinds) <= {ViolationKind.MESSAGE_STALLED, ViolationKind.HELD_MESSAGE_WITHHELD}
 
 
 @pytest.mark.slow
@@ -134,11 +139,12 @@ def test_revocations_beside_calls_give_no_gone_report_in_a_limited_group(tmp_pat
 
 
 @expect_miss("journal/limited-repair.md#open")
-def test_message_crosses_a_limited_repeater_within_two_minutes_of_its_restart():
-    mesh = Simulation(RunSetup(create_radio_chain(1)))
+def test_message_crosses_a_limited_repeater_within_two_minutes_of_its_restart(tmp_path):
+    mesh = Simulation(RunSetup(create_radio_chain(1)), tmp_path)
     mesh.advance(1000)
     for action in ("crash", "start"):
         mesh.apply_action(action, ["repeater"])
     mesh.send_message("radio-0", "radio-1", "copy")
     delay_s = measure_wait_s(mesh, lambda: read_texts(mesh, "radio-1") == ["copy"], 780, 10)
+    finish_without_violation(mesh)
     check_limit([delay_s], 120, 780)

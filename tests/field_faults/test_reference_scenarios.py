@@ -1,15 +1,27 @@
 """The timing promises on the reference scenarios. The README lists the open bugs."""
 
 import json
+import math
+import random
 import subprocess
 import sys
+from dataclasses import replace
+from operator import attrgetter
 
 import pytest
 
 from cellmesh.protocol.interface import WriteState
 from cellmesh.scenario.editing import truncate_scenario
 from cellmesh.scenario.loading import load_scenario
-from cellmesh.scenario.model import BOOT_WINDOW_S, to_microseconds
+from cellmesh.scenario.model import (
+    BOOT_WINDOW_S,
+    Action,
+    Event,
+    Message,
+    MessageFlag,
+    NodeKind,
+    to_microseconds,
+)
 from cellmesh.scenario.scaling import scale_messages
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
@@ -35,6 +47,41 @@ def run_safely(output_directory, scenario, extension_s=0):
 def run_reference(tmp_path, name, duration_s, seed=3, extension_s=0):
     scenario = truncate_scenario(load_scenario(name).replace_seed(seed), duration_s)
     return run_safely(tmp_path / f"run-{seed}", scenario, extension_s)
+
+
+def extend_scenario(scenario, messages=(), events=()):
+    return replace(
+        scenario,
+        messages=tuple(sorted((*scenario.messages, *messages), key=attrgetter("time_s"))),
+        events=tuple(sorted((*scenario.events, *events), key=attrgetter("time_s"))),
+    )
+
+
+def create_reply_storm():
+    """Return Millbrook with an order, 150 replies and 12 calls, while three repeaters crash."""
+    scenario, rng = load_scenario("millbrook").replace_seed(3), random.Random(1)
+    nodes, coordinator = scenario.nodes, scenario.node_index_by_name["coordinator"]
+    radios = [i for i, x in enumerate(nodes) if x.kind is NodeKind.HANDHELD and x.on_roster]
+    radios.remove(coordinator)
+    senders = rng.sample(radios, 162)
+    messages = [Message(1900, coordinator, "#all", "Leave the valley now", (MessageFlag.CONFIRM,))]
+    messages += (
+        Message(rng.uniform(1910, 2000), each, "coordinator", "Leaving the north gate now")
+        for each in senders[:150]
+    )
+    urgent = (MessageFlag.URGENT,)
+    messages += (
+        Message(rng.uniform(1940, 2060), each, "coordinator", "MAYDAY, four are cut off", urgent)
+        for each in senders[150:]
+    )
+    get_point = attrgetter("latitude", "longitude")
+    repeaters = sorted(
+        (index for index, node in enumerate(nodes) if node.kind is NodeKind.REPEATER),
+        key=lambda each: math.dist(get_point(nodes[each]), get_point(nodes[coordinator])),
+    )
+    nearest = tuple(repeaters[:3])
+    events = (Event(1960, Action.CRASH, nearest), Event(3200, Action.START, nearest))
+    return extend_scenario(scenario, messages, events)
 
 
 def test_telemetry_of_millbrook_is_not_starved(tmp_path):
@@ -73,9 +120,28 @@ def test_receipt_crosses_millbrook_just_after_its_start(tmp_path):
     finish_without_violation(mesh)
 
 
+@expect_miss("journal/bug-slow-cold-start.md")
+def test_receipts_return_within_two_minutes_just_after_the_start_of_millbrook(tmp_path):
+    scenario = truncate_scenario(load_scenario("millbrook"), 910)
+    radios = [node for node in scenario.nodes if node.kind == "handheld" and node.on_roster]
+    names = [node.name for node in random.Random(1).sample(radios, 40)]
+    mesh = Simulation(RunSetup(scenario), tmp_path)
+    mesh.advance(BOOT_WINDOW_S)
+    pairs, sent_s, delays_s = list(zip(names[::2], names[1::2], strict=True)), {}, {}
+    for now_s in range(0, 900, 5):
+        if pairs and now_s % 15 == 0:
+            sent_s[mesh.send_message(*pairs.pop(), "Radio check")] = now_s
+        for message_id in sent_s.keys() - delays_s.keys():
+            if mesh.get_message_state(message_id) is WriteState.DELIVERED:
+                delays_s[message_id] = now_s - sent_s[message_id]
+        mesh.advance(5)
+    finish_without_violation(mesh)
+    check_limit([delays_s.get(each) for each in sent_s], 120, 600)
+
+
 @expect_miss("journal/window-backlogs.md")
 def test_reply_storm_of_mayday_drains_in_three_minutes(tmp_path):
-    check_limit([run_reference(tmp_path, "mayday", 4500)["message_delay_s"]["p99"]], 180, 600)
+    check_limit([run_safely(tmp_path, create_reply_storm())["message_delay_s"]["p99"]], 180, 600)
 
 
 @expect_miss("journal/bug-stale-copies.md")
@@ -94,6 +160,21 @@ def test_no_copy_of_district_is_over_a_minute_stale(tmp_path):
 def test_district_converges_within_two_minutes_of_quiet(tmp_path):
     summaries = [run_reference(tmp_path, "district", 1500, seed, 450) for seed in (1, 2, 3)]
     check_limit([summary["convergence_s"] for summary in summaries], 120, 750)
+
+
+@expect_miss("journal/repair-in-dense-meshes.md#what-stands-in-the-way")
+def test_millbrook_converges_in_half_an_hour_of_quiet_after_a_blackout(tmp_path):
+    """The checker lists at most 10 copies of each reader."""
+    scenario, quiet_s = truncate_scenario(load_scenario("millbrook").replace_seed(3), 900), 960
+    nodes = tuple(range(len(scenario.nodes)))
+    kept_events = tuple(each for each in scenario.events if not 600 <= each.time_s <= 700)
+    scenario = truncate_scenario(replace(scenario, events=kept_events), quiet_s + 1500)
+    events = (Event(600, Action.CRASH, nodes), Event(660, Action.START, nodes))
+    scenario = extend_scenario(scenario, events=(*events, Event(quiet_s, Action.QUIET)))
+    result = Simulation(RunSetup(scenario), tmp_path).finish()
+    assert (result.violations, result.undelivered_messages) == ([], [])
+    lags_s = [each.lag_s for each in result.lags if each.period_start_s == quiet_s]
+    check_limit([lags_s.count(math.inf)], 0, 150)
 
 
 def test_cold_start_of_thousand_delivers_every_message_in_five_minutes_of_quiet(tmp_path):
