@@ -36,7 +36,10 @@ LOAD_EXPOSURE = 5.0  # For each further share,
 MAX_LOAD_EXPOSURE = 1.0  # up to this.
 LOAD_SMOOTHING = 0.2
 MAX_SHORT_QUEUE_COUNT = 8  # Of one owner's old records. On a single path, more yield to all others.
+STARVATION_SPREAD_COUNT = 3  # Of `SlotGrid.spread_us`. A stream without a send then goes first.
 FRESH_ROUNDS = 20  # A pushed record that is younger than this goes before the answers.
+
+Stream = tuple[int, type]  # An owner, and a type of its records.
 
 
 @dataclass(slots=True)
@@ -59,6 +62,10 @@ class QueuedItem:
     has_had_window: bool = False
     offset: int = 0  # Of its next fragment.
     spread: RecordSpread | None = None  # If there is one, its value stands for the exposure.
+
+    @property
+    def stream(self) -> Stream:
+        return self.record.owner, type(self.record)
 
     @property
     def missing_exposure(self) -> float:
@@ -99,6 +106,7 @@ class GossipQueue:
         self._retry_timeout_us = max(FRESH_ROUNDS * grid.round_us, 4 * grid.turn_interval_us)
         self._items: dict[Key, QueuedItem] = {}  # In the order of their last send, or arrival.
         self._urgent_messages: dict[int, _UrgentMessage] = {}  # By sender.
+        self._unserved_us: dict[Stream, int] = {}  # Since when its answers wait without a send.
         self._retry_count = 0
         self._load = 0.0  # The share of this relay's turns that messages take.
         self._are_turns_limited = grid.are_turns_limited  # Then a window takes a turn's airtime.
@@ -206,6 +214,7 @@ class GossipQueue:
         if not item.offset:  # Last, so that a repeat starves no other item.
             item.demand, item.is_sent, item.is_lost = item.demand - 1, True, False
             self._items[item.record.key] = self._items.pop(item.record.key)
+            self._unserved_us.pop(item.stream, None)
 
     def note_load(self, share: float) -> None:
         self._load += LOAD_SMOOTHING * (share - self._load)
@@ -290,8 +299,16 @@ class GossipQueue:
         if not self.has_parallel_paths():
             counts = Counter(item.record.owner for item in other_items)
             other_items.sort(key=lambda item: counts[item.record.owner] > MAX_SHORT_QUEUE_COUNT)
+            self._prefer_starved_streams(other_items, now_us)
         other_items.sort(key=lambda item: (item.is_repeat, self._get_priority(item.record, now_us)))
         return sort_messages(_interleave_owners(fresh_items)), sort_messages(other_items)
+
+    def _prefer_starved_streams(self, items: list[QueuedItem], now_us: int) -> None:
+        """A neighbour that misses its answers requests them again, and they keep their priority."""
+        streams = (item.stream for item in items if item.demand > 0)
+        self._unserved_us = {each: self._unserved_us.get(each, now_us) for each in streams}
+        since_us = now_us - STARVATION_SPREAD_COUNT * self._ageing_us
+        items.sort(key=lambda item: min(self._unserved_us.get(item.stream, now_us), since_us))
 
     def _note_urgent_message(self, record: Record, sent_us: int, now_us: int) -> None:
         if isinstance(record, Message) and record.is_urgent:
