@@ -168,3 +168,21 @@ def test_gap_notices_follow_the_links_although_a_restore_has_raised_a_stamp(ben,
     first, second = (dee.send_message("ben", text) for text in "ab")
     ben.merge_records(first._replace(stamp=second.stamp + 60_000), second)
     assert ben.wait_with_relay(ridge, 2400) == ["gap 1-1", "gap 2-2"]
+
+
+def test_message_of_an_earlier_boot_is_late_after_a_retained_one(ana, cho, change_roster):
+    earlier = ana.send_acknowledged_message("#all", "#all")
+    retained = ana.restart().send_acknowledged_message("#crew", "#crew")
+    cho.merge_records(fill_ring(ana, "ridge")[-1], retained)
+    assert change_roster(cho, cho, channels=("#all", "#crew")) == ["#crew (late)"]
+    assert cho.restart().deliver_records(earlier) == ["#all (late)"]
+
+
+def test_message_is_late_after_a_retained_one_that_the_store_has_released(ana, cho, change_roster):
+    earlier, retained = (ana.send_acknowledged_message("#crew", text) for text in "ab")
+    cho.merge_records(fill_ring(ana, "ridge")[-1], retained)
+    assert change_roster(cho, cho, channels=("#all", "#crew")) == ["b (late)"]
+    ana.send_acknowledged_message("#all", "missing")
+    assert cho.deliver_records(ana.send_message("#crew", "blocked")) == []
+    assert cho.state.store.get_record(retained.key) is None
+    assert cho.deliver_records(earlier) == ["a (late)"]

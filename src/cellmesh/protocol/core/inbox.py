@@ -57,6 +57,12 @@ class Gap(NamedTuple):
         )
 
 
+class EarlyDelivery(NamedTuple):
+    number: int
+    stamp: int
+    chain_id: int
+
+
 class Cursor(msgspec.Struct, array_like=True):
     """What a reader has made of one sender's messages. The lists end with the newest element."""
 
@@ -69,6 +75,28 @@ class Cursor(msgspec.Struct, array_like=True):
     receipt_link: Link | None = None  # The first direct message that the next receipt may cover.
     is_forked: bool = False  # No delivery since a fork is proven to be the newest.
     tip_stamp: int = 0  # Negative if `tip` is converted: its number counts in its session only.
+    # By session: the highest message that was delivered before it passed. A joined channel's
+    # retained one is, and the store may release it before the earlier ones pass.
+    early_deliveries: dict[int, EarlyDelivery] = {}
+
+    def note_late_delivery(self, message: Message) -> None:
+        deliveries, session_id = self.early_deliveries, message.session_id
+        if message.number > self.passed_numbers.get(session_id, 0):
+            delivery = EarlyDelivery(message.number, message.stamp, message.chain_id)
+            deliveries[session_id] = max(delivery, deliveries.pop(session_id, delivery))
+            if len(deliveries) > MAX_CURSOR_LIST_SIZE:
+                del deliveries[next(iter(deliveries))]
+
+    def precedes_early_delivery(self, message: Message) -> bool:
+        """A converted number counts in its session only."""
+        return any(
+            each.number > message.number
+            and (
+                session_id == message.session_id
+                or (each.chain_id == message.chain_id and 0 <= message.stamp <= each.stamp)
+            )
+            for session_id, each in self.early_deliveries.items()
+        )
 
     def precedes_tip(self, message: Message) -> bool:
         """The links of converted messages are incomplete, so one can pass after a later one."""
@@ -426,12 +454,12 @@ class Inbox:
 
     def _is_overtaken(self, cursor: Cursor, message: Message) -> bool:
         """A later one can precede it if it is converted, or retained of a joined channel."""
-        precedes_tip = cursor.precedes_tip(message)
-        return any(
-            each.key in self._delivered_ids
-            for each in self._store.list_messages(message.owner)
-            if (precedes_tip and each.stamp > message.stamp)
-            or (each.session_id == message.session_id and each.number > message.number)
+        return cursor.precedes_early_delivery(message) or (
+            cursor.precedes_tip(message)
+            and any(
+                each.key in self._delivered_ids and each.stamp > message.stamp
+                for each in self._store.list_messages(message.owner)
+            )
         )
 
     def _move_tip(self, cursor: Cursor, link: Link, message: Message) -> None:
@@ -514,6 +542,7 @@ class Inbox:
                 if cursor.reset_sessions and cursor.tip and cursor.tip[0] != message.session_id:
                     cursor.is_forked = True  # It may be later than those that have yet to pass.
                 self._deliver_message(cursor, message, text, True, False, now_us)
+                cursor.note_late_delivery(message)
                 self._store_cursor(sender)
 
     def _deliver_message(
