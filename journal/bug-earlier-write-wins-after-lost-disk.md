@@ -53,6 +53,13 @@ On a wall clock that was ahead, that would revive a backup's position. So the ru
 An unnoticed rollback to a time at which the mesh clock lagged can still bring an earlier position back until the next fix.
 Tests: `test_position_on_a_paused_mesh_clock_outranks_an_earlier_one`, `test_restored_position_of_a_leading_wall_clock_yields_to_its_successor`.
 
+## Two calls 14 s apart
+
+In seed 3003324 with `--fire-day --season`, a radio called, was wiped, called again 14 s later on a lagging mesh clock, and after a restart adopted the first call. Both versions had receipts, which give their write times to a second,
+but the comparison allowed the 15 s of a version without one. It now uses the bounds of each write time.
+An earlier attempt at this was dropped, because a disk that adopts a version without a receipt knows its write time only to 15 s, so its successor could seem earlier than the backup's own copy. That disk now takes the upper bound.
+It costs nothing on the air. Tests: `test_write_outranks_one_of_a_leading_mesh_clock_from_seconds_before`, and for the old objection `test_restored_status_yields_to_the_successor_of_its_adopted_copy`.
+
 ## Still open
 
 A call for help is [safe](calls.md) in all of these, and the owner says `last_known`.
@@ -66,9 +73,6 @@ A call for help is [safe](calls.md) in all of these, and the owner says `last_kn
 | A clear takes the cell of a later call that was raised in contact, while the clear's disk has ended calls of other boots | Only the last end receipts travel with it | All of them, or waiting for the call log | `test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock` |
 | A write without a wall clock, dated by a lagging mesh clock, yields after a restart (season seeds 3022 and 40059: telemetry that never left its owner) | A restored backup of an earlier write looks the same | A receipt for every write without a wall clock, also in contact | `test_later_status_is_kept_although_nothing_orders_it` |
 | Readers store an earlier status with a higher stamp until its owner is heard again, and list it as `last_known` | Stores must agree, so only the owner chooses by the write times | | |
-
-We tried a tolerance of 1 s instead of 15 s for a version with a receipt, which decides seed 2002303, where the wipe followed the write by 10 s. It was dropped: a disk that adopts a version without a receipt
-knows its write time only to 15 s, so its successor could seem earlier than the backup's own copy.
 
 Where the two disks' wall clocks were both set, and one was wrong, the later wall time wins even if the stamps were right.
 In 2,000 random histories with dense disk losses and steps of an hour, the earlier write won in 23 before the write times and in 20 after; 3 of those 20 are new.

@@ -129,6 +129,46 @@ def test_restored_status_of_a_leading_wall_clock_yields_to_its_successor(
     assert exchange_statuses(ana.restart(snapshot), ben) == {"need help"}
 
 
+@pytest.mark.parametrize("delay_s", [2, 14])
+@pytest.mark.parametrize("kind", [STATUS, EMERGENCY])
+def test_write_outranks_one_of_a_leading_mesh_clock_from_seconds_before(
+    ana, ben, cho, kind, delay_s
+):
+    def write_text(text):
+        if kind == STATUS:
+            return ana.write_status(text)
+        return ana.state.write_emergency(text, ana.now_us)
+
+    ben.wall_clock_error_s = HOUR_S
+    ana.synchronize_clocks(ben.restart())
+    write_text("earlier")
+    ben.receive_all(ana)
+    ana.timeline.advance(delay_s)
+    ana.boot({})
+    ana.synchronize_clocks(cho)
+    write_text("later")
+    exchange_cells(ana.restart(), ben)
+    assert all(x.view_owner(ana).cells[kind].copy.value.endswith("later") for x in (ana, ben))
+
+
+def test_restored_status_yields_to_the_successor_of_its_adopted_copy(ana, ben):
+    """The write time leads the stamp by 14 s, which no receipt holds."""
+    ana.wall_clock_error_s = 9
+    ana.boot({}, is_clock_set=False)
+    ana.synchronize_clocks(ben)
+    earlier = ana.write_status("earlier")
+    assert ana.state.list_attachments(earlier) == ()
+    snapshot = ana.take_snapshot()
+    ana.wall_clock_error_s = -HOUR_S
+    ana.boot({}, is_clock_set=False)
+    ben.merge_records(earlier)
+    ana.receive_all(ben)
+    ana.timeline.advance(60)
+    ana.write_status("later")
+    ben.receive_all(ana)
+    assert exchange_statuses(ana.restart(snapshot), ben) == {"later"}
+
+
 def test_status_on_correct_clocks_travels_without_a_receipt(ana, ben):
     ana.wall_clock_error_s = 4
     ana.boot({}, is_clock_set=False)

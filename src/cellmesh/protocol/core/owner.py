@@ -57,7 +57,7 @@ from cellmesh.protocol.core.text_hashes import compute_row_hash
 from cellmesh.protocol.core.write_times import (
     WRITE_TIME_TOLERANCE_MS,
     create_time_receipt,
-    get_write_time_ms,
+    get_write_time_bounds,
     is_earlier_write,
 )
 from cellmesh.protocol.effects import CellAcknowledged, CellStored
@@ -243,7 +243,7 @@ class Owner:
             adopted = OwnCell(cell.stamp, cell.value, cell.stamp, is_pending, None, is_adopted=True)
             adopted.disk_tag = own.disk_tag if own else None
             if kind in CLIENT_TEXT_KINDS:
-                adopted.write_time_ms = get_write_time_ms(self._store, cell)
+                adopted.write_time_ms = get_write_time_bounds(self._store, cell).max_ms
             self._set_cell(kind, adopted, DISTANT_PAST_US, True)
             if kind in CLIENT_KINDS and not is_pending:
                 self._context.emit_event(CellAcknowledged(create_copy(self._context.network, cell)))

@@ -43,7 +43,7 @@ from cellmesh.protocol.core.text_hashes import (
     compute_named_mask,
     list_guessed_cells,
 )
-from cellmesh.protocol.core.write_times import get_write_time_ms, is_earlier_write
+from cellmesh.protocol.core.write_times import get_write_time_bounds, is_earlier_write
 from cellmesh.protocol.effects import GoneWithdrawn, OwnerGone
 from cellmesh.protocol.interface import CellView, OwnerState, OwnerView
 from cellmesh.protocol.provisioning import MAX_NODE_COUNT, Member
@@ -404,7 +404,7 @@ class Presence:
         stamp_us = cell.stamp * MILLISECOND_US - offset_us
         time_us = (stamp_us if stamp_us > written_us else written_us) + WALL_MARGIN_US
         if kind not in ROW_KINDS and is_earlier_write(
-            self._store, cell, get_write_time_ms(self._store, held)
+            self._store, cell, get_write_time_bounds(self._store, held).min_ms
         ):
             time_us = DISTANT_PAST_US  # Its stamp is of a clock that was ahead.
         if time_us >= self._received_us[kind][address]:

@@ -3,7 +3,10 @@
 A stamp is a time of the mesh clock, which can lead, pause or jump. A write time is the owner's wall
 clock, raised above the write time of the version that it replaces, so a successor's is never lower.
 It equals the stamp unless a receipt, which travels with that version, holds the difference.
+A disk that adopts a version takes the upper bound of its write time.
 """
+
+from typing import NamedTuple
 
 from cellmesh.protocol.core.records import SECOND_MS, Cell, Receipt
 from cellmesh.protocol.core.store import RecordStore
@@ -11,6 +14,11 @@ from cellmesh.protocol.values import PLACE_KINDS
 
 WRITE_TIME_TOLERANCE_MS = 15 * SECOND_MS  # With correct clocks, a stamp lags by at most 10 s.
 MAX_DIFFERENCE_S = (1 << 30) - 1  # 34 years, which the wire format allows.
+
+
+class WriteTimeBounds(NamedTuple):
+    min_ms: int
+    max_ms: int
 
 
 def _create_receipt(cell: Cell, code: int) -> Receipt:
@@ -34,12 +42,15 @@ def list_time_receipts(store: RecordStore, cell: Cell) -> tuple[Receipt, ...]:
 
 
 def is_earlier_write(store: RecordStore, cell: Cell, write_time_ms: int) -> bool:
-    """Return whether `cell` cannot succeed a version with `write_time_ms`."""
-    return get_write_time_ms(store, cell) + WRITE_TIME_TOLERANCE_MS < write_time_ms
+    """Return whether `cell` cannot succeed a version with at least `write_time_ms`."""
+    return get_write_time_bounds(store, cell).max_ms < write_time_ms
 
 
-def get_write_time_ms(store: RecordStore, cell: Cell) -> int:
+def get_write_time_bounds(store: RecordStore, cell: Cell) -> WriteTimeBounds:
     for receipt in list_time_receipts(store, cell):
         difference_s, is_earlier = divmod(receipt.last_number - receipt.number, 2)
-        return cell.stamp + difference_s * (-SECOND_MS if is_earlier else SECOND_MS)
-    return cell.stamp
+        differences_ms = (difference_s * SECOND_MS, (difference_s + 1) * SECOND_MS - 1)
+        sign = -1 if is_earlier else 1
+        return WriteTimeBounds(*sorted(cell.stamp + sign * each for each in differences_ms))
+    tolerance_ms = WRITE_TIME_TOLERANCE_MS
+    return WriteTimeBounds(cell.stamp - tolerance_ms, cell.stamp + tolerance_ms)
