@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from cellmesh.node.writes import EmergencyWrite
 from cellmesh.protocol.calls import unpack_call
 from cellmesh.protocol.core.call_log import MAX_ENDED_CALL_COUNT
 from cellmesh.protocol.core.records import (
@@ -99,12 +100,64 @@ def test_higher_stamp_of_a_lost_disk_ends_no_call(ana, ben, cho, is_call_first, 
 
 
 def test_clear_that_knew_of_no_call_ends_none(ana, ben):
+    """After a restart, the disk may be a backup from before the call."""
     write_emergency(ana, "trapped")
     ben.receive_all(ana)
     write_emergency(ana.wipe(), None)
     ben.receive_all(ana)
-    ana.receive_all(ben)
+    ana.restart().receive_all(ben)
     assert list_calls(ana, ana) == list_calls(ben, ana) == [("trapped", True)]
+
+
+@pytest.mark.parametrize("is_clear_sent_first", [False, True])
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_clear_of_all_calls_ends_those_that_its_boot_recovers(
+    ana, ben, cho, is_wiped, is_clear_sent_first
+):
+    write_emergency(ana, "drill")
+    snapshot = {} if is_wiped else ana.take_snapshot()
+    write_emergency(ana.restart(), "trapped")
+    for reader in (ben, cho):
+        reader.receive_all(ana)
+    write_emergency(ana.restart(snapshot), None)
+    if is_clear_sent_first:
+        ben.receive_all(ana)
+    ana.receive_all(ben)
+    ben.receive_all(ana.restart())
+    assert cho.receive_frame(ana, [ana.get_cell(ana, EMERGENCY)])  # Without the log.
+    for node in (ana, ben, cho):
+        assert list_calls(node, ana) in (
+            [("drill", False), ("trapped", False)],
+            [("trapped", False), ("drill", False)],
+        )
+        assert EMERGENCY in node.view_owner(ana).cells
+
+
+def test_clear_of_all_calls_ends_no_later_call_of_its_boot(ana, ben):
+    """The later call enters the reader's log, because it loses against the lost disk's stamp."""
+    ana.wall_clock_error_s = 3600
+    write_emergency(ana.restart(), "trapped")
+    ben.merge_records(ana.get_cell(ana, EMERGENCY))
+    ana.wall_clock_error_s = 0
+    write_emergency(ana.wipe(), None)
+    write_emergency(ana, "hurt")
+    ben.merge_records(ana.get_cell(ana, EMERGENCY))
+    ana.receive_all(ben)
+    ben.receive_all(ana)
+    assert list_calls(ana, ana) == list_calls(ben, ana) == [("trapped", False), ("hurt", True)]
+
+
+def test_mesh_ends_a_lost_call_after_a_clear_before_any_contact(start_mesh):
+    mesh = start_mesh()
+    mesh.write_cell("ana", EmergencyWrite("trapped"))
+    mesh.advance(60)
+    for action in ("crash", "wipe", "start"):
+        mesh.apply_action(action, ["ana"])
+    mesh.write_cell("ana", EmergencyWrite(None))
+    mesh.advance(120)
+    for name in ("ana", "ben", "ridge"):
+        assert [call[2:] for call in mesh.get_owner(name, "ana").calls] == [("trapped", False)]
+    assert mesh.finish().violations == []
 
 
 def test_named_clear_ends_only_its_call(ana, ben):
@@ -306,6 +359,7 @@ def test_calls_converge_under_lost_disks_and_wrong_clocks(ana, ben, cho, seed):
     """A call that no client has ended is active at each node that has ever listed it."""
     rng, nodes, snapshots = random.Random(seed), (ana, ben, cho), [{}]
     ended_ids, listed_ids = set(), {ben: set(), cho: set()}
+    raised_ids, cleared_ids = set(), set()  # The latter precede a clear of the present boot.
 
     def get_active_ids(node):
         return {call.call_id for call in node.view_owner(ana).calls if call.is_active}
@@ -313,14 +367,19 @@ def test_calls_converge_under_lost_disks_and_wrong_clocks(ana, ben, cho, seed):
     for step in range(40):
         if (action := rng.randrange(6)) < 2:
             ended_ids |= get_active_ids(ana)
-            write_emergency(ana, f"call {step}" if action else None)
+            call_id = write_emergency(ana, f"call {step}" if action else None)
+            raised_ids.add(call_id)
+            cleared_ids = cleared_ids if action else set(raised_ids)
         elif action == 2:
+            cleared_ids = set()
             snapshots.append(ana.take_snapshot())
             ana.wall_clock_error_s = rng.choice((None, 0, 0, -3600, 3600))
             ana.restart(rng.choice((snapshots[-1], rng.choice(snapshots))))
         else:
             receiver, sender = rng.sample(nodes, 2)
             receiver.merge_records(*(x for x in sender.list_records() if rng.random() < 0.7))
+            assert not cleared_ids & get_active_ids(ana)
+            ended_ids |= cleared_ids & {call.call_id for call in ana.view_owner(ana).calls}
         for reader, call_ids in listed_ids.items():
             call_ids |= get_active_ids(reader)
             assert call_ids - ended_ids <= get_active_ids(reader)

@@ -34,7 +34,7 @@ class FaultContext:
         self.has_roster_changes = False
         self.destroyed_nodes: set[int] = set()  # These never start again.
         self.calls_us: dict[tuple[int, str], int] = {}  # By (owner, call id): when it was stored.
-        self.endable_calls: set[tuple[int, str]] = set()  # The owner listed each at a later write.
+        self.endable_calls: set[tuple[int, str]] = set()  # A later write may have ended each.
         self.nodes_with_clock_fault: set[int] = set()
         self._fault_end_s = fault_end_s
         self._blocked_links: set[tuple[int, int]] = set()
@@ -105,6 +105,8 @@ class FaultContext:
             view = simulation.get_node(node).get_owner(now_us, node)
             self.endable_calls.update((node, call.call_id) for call in (view.calls if view else ()))
         call = unpack_call(str(simulation.write_cell(node, write).value))
+        if write.text is None and write.call_id is None:
+            self.endable_calls.update(key for key in self.calls_us if key[0] == node)
         if call is not None and call.is_active:
             self.calls_us[node, call.call_id] = simulation.now_us
 

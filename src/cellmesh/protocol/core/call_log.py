@@ -120,6 +120,7 @@ class CallLogs:
         self._context = context
         self._store = store
         self._address = context.address
+        self._has_cleared_all_calls = False  # In this boot.
         self._own: OwnCalls = context.load_record(OWN_CALLS_KEY, OwnCalls(), OwnCalls)
         if self._own.log != EMPTY_LOG:
             store.load_cell(Cell(self._address, CALL_LOG, self._own.log_stamp, self._own.log))
@@ -186,10 +187,7 @@ class CallLogs:
                 for x in entries
             ]
         )
-        for call in filter(None, (written, *(each.call for each in entries))):
-            if not call.is_active:
-                number = self._own.ended_numbers.get(call.session_id, 0)
-                self._own.ended_numbers[call.session_id] = max(number, call.number)
+        self._note_ended_calls(filter(None, (written, *(each.call for each in entries))))
         versions = _pack_log(0, entries)[1]
         if (value := (log[0] + len(entries) - len(versions), versions)) != log:
             self._own.is_pending = True
@@ -203,6 +201,27 @@ class CallLogs:
             and call.number
             and not (call.is_active or (written and is_ended_by(call, written)))
         ]
+
+    def note_clear_of_all_calls(self) -> None:
+        self._has_cleared_all_calls = True
+
+    def end_recovered_calls(self, now_us: int) -> list[Receipt]:
+        """Apply this boot's clear of all calls to those of lost disks; return receipts to publish.
+
+        A call of another boot precedes this boot, whenever it arrives.
+        """
+        log, cell = self._get_log(self._address), self._store.cells[EMERGENCY][self._address]
+        ended = [
+            _end_entry(each)
+            for each in _unpack_entries(log[1] if self._has_cleared_all_calls else ())
+            if each.call.is_active and each.call.session_id != self._context.session_id
+        ]
+        if not (ended and cell):
+            return []
+        self._note_ended_calls(each.call for each in ended)
+        self._own.is_pending = True
+        self._set_log(self._address, join_logs(log, _pack_log(0, ended)), cell.stamp + 1, now_us)
+        return [create_end_receipt(self._address, x, cell.stamp) for _, x in ended if x.number]
 
     def note_versions(self, old: Cell | None, heard: Cell, now_us: int) -> None:
         """Call this after `heard` has been merged into an emergency cell that held `old`."""
@@ -237,6 +256,12 @@ class CallLogs:
         if self._own.is_pending and join_logs(self._own.log, log.value) == log.value:
             self._own.is_pending = False
             self._context.defer_record(OWN_CALLS_KEY, self._own)
+
+    def _note_ended_calls(self, calls: Iterable[CallValue]) -> None:
+        for call in calls:
+            if not call.is_active:
+                number = self._own.ended_numbers.get(call.session_id, 0)
+                self._own.ended_numbers[call.session_id] = max(number, call.number)
 
     def _get_log(self, owner: int) -> LogValue:
         cell = self._store.cells[CALL_LOG][owner]

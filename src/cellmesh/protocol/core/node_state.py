@@ -190,6 +190,8 @@ class NodeState:
         copy = self.write_cell(EMERGENCY, value, now_us)
         for receipt in self._calls.note_own_write(old, call_id is None, now_us):
             self._publish_record(receipt)
+        if text is None and call_id is None:
+            self._calls.note_clear_of_all_calls()
         self._update_unacknowledged()
         return copy
 
@@ -343,6 +345,9 @@ class NodeState:
             self._merge_cell(record, created_us, now_us)
             if record.kind == EMERGENCY:
                 self._calls.note_versions(cast(Cell | None, old), record, now_us)
+            if record.owner == self._context.address and record.kind in (EMERGENCY, CALL_LOG):
+                for receipt in self._calls.end_recovered_calls(now_us):
+                    self._publish_record(receipt)
         elif isinstance(record, Message):
             self._merge_message(record, created_us, now_us)
         else:
