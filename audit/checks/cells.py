@@ -14,6 +14,7 @@ from cellmesh.scenario.geometry import METRES_PER_DEGREE
 POSITION_TOLERANCE_M = 20
 # The live channel may shift a frame by one airtime, and a node may read one up to 1 s late.
 AGE_TOLERANCE_S = 2
+MAX_STREAM_DELAY_S = 10  # A subscription may report a view after the response to a later write.
 
 
 def is_value_of(write: Write, value: Any) -> bool:
@@ -82,8 +83,8 @@ def check_cell_continuity(index: RecordIndex) -> Iterator[Finding]:
             for view in read.views:
                 key, names = (read.connection, view.name), {name for name, _ in list_cells(view)}
                 missing_names = readable_names.get(key, names) - names
-                if missing_names and index.has_lost_disk(view.name, 0, read.end_s):
-                    missing_names -= _list_contested_names(read.node, view)
+                if missing_names:
+                    missing_names -= _list_contested_names(index, read, view)
                 times_s = gone_times_s[read.node, *key]
                 was_gone = any(previous_poll_s <= each <= read.end_s for each in times_s)
                 if missing_names and view.state != "gone" and not was_gone:
@@ -94,12 +95,16 @@ def check_cell_continuity(index: RecordIndex) -> Iterator[Finding]:
                 previous_poll_s = read.start_s
 
 
-def _list_contested_names(reader: str, view: NodeView) -> set[str]:
+def _list_contested_names(index: RecordIndex, read: Read, view: NodeView) -> set[str]:
     """Return what a write of a lost disk may move to `last_known`, at the owner or for a call."""
     names = {name for name, _ in list_cells(view.last_known)}
-    if reader == view.name:
-        return names
-    return names & {"emergency"} if any(call.active for call in view.calls) else set()
+    start_s = read.start_s if read.source == "poll" else read.end_s - MAX_STREAM_DELAY_S
+    return {
+        name
+        for name in names
+        if (name == "emergency" and index.has_call_of_lost_disk(view, read.end_s))
+        or (read.node == view.name and index.may_be_guess(view.name, name, start_s, read.end_s))
+    }
 
 
 def check_last_known(index: RecordIndex) -> Iterator[Finding]:

@@ -23,15 +23,22 @@ def check_own_cells(index: RecordIndex) -> Iterator[Finding]:
             yield from _check_own_view(index, views[node], read.start_s)
 
 
-def _is_clear_withheld(index: RecordIndex, view: NodeView, name: str) -> bool:
-    """Return whether a call of a lost disk stands in for the emergency. See `check_calls`."""
-    is_withheld = name == "emergency" and view.emergency is None
-    return is_withheld and index.has_lost_disk(view.name, 0) and any(c.active for c in view.calls)
+def _is_clear_withheld(index: RecordIndex, view: NodeView, name: str, time_s: float) -> bool:
+    """Return whether a call of a lost disk stands in for the emergency. See `check_calls`.
+
+    A write of the present boot has replaced or ended that call.
+    """
+    if name != "emergency" or view.emergency or not index.has_call_of_lost_disk(view, time_s):
+        return False
+    starts_s = (x.start_s for x in index.faults[view.name] if x.action == "start")
+    boot_s = max((each for each in starts_s if each <= time_s), default=0)
+    writes = index.writes[view.name, name]
+    return not any(x.result and boot_s <= x.start_s and x.end_s < time_s for x in writes)
 
 
 def _check_own_view(index: RecordIndex, view: NodeView, time_s: float) -> Iterator[Finding]:
     for name in CELL_NAMES:
-        if _is_clear_withheld(index, view, name):
+        if _is_clear_withheld(index, view, name, time_s):
             continue
         cell = get_cell(view, name)
         for write in reversed(index.writes[view.name, name]):
@@ -56,10 +63,11 @@ def check_acknowledged_cells(index: RecordIndex) -> Iterator[Finding]:
     for node in index.node_names:
         final_views = [(read.start_s, views[node]) for read, views in index.iterate_polls(node)]
         for (time_s, view), name in itertools.product(final_views[-1:], CELL_NAMES):
-            if _is_clear_withheld(index, view, name):
+            if _is_clear_withheld(index, view, name, time_s):
                 continue
             # An owner has what it adopted after a lost disk only as last known.
-            cell = (get_stored_cell if index.has_lost_disk(node, 0) else get_cell)(view, name)
+            is_guess = index.may_be_guess(node, name, time_s, time_s)
+            cell = (get_stored_cell if is_guess else get_cell)(view, name)
             for write in reversed(index.writes[node, name]):
                 if cell and is_value_of(write, convert_value(cell.value)):
                     break

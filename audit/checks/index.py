@@ -221,6 +221,25 @@ class RecordIndex:
             for fault in self.faults[node]
         )
 
+    def may_be_guess(self, owner: str, name: str, start_s: float, end_s: float) -> bool:
+        """Return whether, at some time of a read, a lost disk followed the cell's last write."""
+        writes = self.writes.get((owner, name), ())
+        written_s = max((x.start_s for x in writes if x.result and x.end_s < start_s), default=0)
+        return self.has_lost_disk(owner, written_s, end_s)
+
+    def has_call_of_lost_disk(self, view: NodeView, time_s: float) -> bool:
+        """Return whether `view` has an active call from before a loss of its owner's disk.
+
+        It withholds a clear. Only a text identifies the call of a write without a response.
+        """
+        texts = {call.text for call in view.calls if call.active}
+        return any(
+            write.value["active"]
+            and write.value["text"] in texts
+            and self.has_lost_disk(view.name, write.start_s, time_s)
+            for write in self.writes.get((view.name, "emergency"), ())
+        )
+
     def list_outages(
         self, node: str, start_actions: Iterable[str], end_actions: Iterable[str]
     ) -> list[tuple[record.Fault, record.Fault | None]]:

@@ -4,6 +4,7 @@ import bisect
 import math
 from collections import defaultdict
 from dataclasses import dataclass
+from functools import partial
 
 from audit.checks import Finding
 from audit.checks.index import (
@@ -118,7 +119,11 @@ def _measure_cell_convergence(index: RecordIndex, timing: Timing) -> None:
         node: views[node] for node in index.node_names for _, views in index.iterate_polls(node)
     }
     final_versions = {
-        node: _list_versions(index, view, node, set()) for node, view in own_views.items()
+        node: [
+            cell.version if cell else None
+            for cell in map(partial(get_stored_cell, view), CELL_NAMES)
+        ]
+        for node, view in own_views.items()
     }
     guess_times_s = _find_guess_times_s(index, own_views)
     for reader in index.node_names:
@@ -166,18 +171,26 @@ def _list_withholdable_cells(
 def _find_guess_times_s(
     index: RecordIndex, own_views: dict[str, NodeView]
 ) -> dict[tuple[str, str], float]:
-    """Return when each text was written that its owner lists as last known after a lost disk."""
+    """Return when each text was written that its owner lists as last known after a lost disk.
+
+    No reader withholds an active call.
+    """
     report_times_s = get_report_times_s(index)
     times_s = {}
     for owner, view in own_views.items():
-        for name, cell in list_cells(view.last_known if index.has_lost_disk(owner, 0) else None):
-            if name not in ("position", "telemetry"):
+        for name, cell in list_cells(view.last_known):
+            is_call = name == "emergency" and cell.value.active
+            if not (is_call or name in ("position", "telemetry")) and _is_guess(index, owner, name):
                 value, writes = convert_value(cell.value), index.writes.get((owner, name), ())
                 times_s[owner, name] = min(
                     [report_times_s.get((owner, name, cell.version), 0)]
                     + [each.start_s for each in writes if each.value == value]
                 )
     return times_s
+
+
+def _is_guess(index: RecordIndex, owner: str, name: str) -> bool:
+    return index.may_be_guess(owner, name, math.inf, math.inf)
 
 
 def _list_versions(
@@ -189,8 +202,13 @@ def _list_versions(
     """
     stored_names: set[str] = set()
     if view is not None and index.has_lost_disk(view.name, 0):
-        stored_names = {x for x in CELL_NAMES if view.name == reader or (view.name, x) in guesses}
-        if any(call.active for call in view.calls):
+        stored_names = {
+            name
+            for name, _ in list_cells(view.last_known)
+            if (view.name, name) in guesses
+            or (view.name == reader and _is_guess(index, reader, name))
+        }
+        if index.has_call_of_lost_disk(view, math.inf):
             stored_names.add("emergency")
     cells = (
         (get_stored_cell if name in stored_names else get_cell)(view, name) for name in CELL_NAMES

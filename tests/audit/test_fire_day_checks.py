@@ -6,10 +6,23 @@ from msgspec.structs import replace
 
 from audit import record
 from audit.checks.calls import check_calls
+from audit.checks.cells import check_cell_continuity
+from audit.checks.durability import check_acknowledged_cells, check_own_cells
 from audit.checks.index import RecordIndex, convert_value
+from audit.checks.timing import measure_timing
 from audit.report import check_record, report_record
-from cellmesh.client.model import Call, Cell, CellWrite, Confirmation, Place, Position, Version
-from tests.support.audit_record import NEW, OLD
+from cellmesh.client.model import (
+    Call,
+    Cell,
+    CellWrite,
+    Confirmation,
+    Emergency,
+    LateCells,
+    Place,
+    Position,
+    Version,
+)
+from tests.support.audit_record import END_S, NEW, NODES, OLD, REPUBLISHED
 
 FIXES = Position(39.1, -121), Position(39.2, -121)
 UNCONFIRMED = Confirmation(0, 1, ("reader",))
@@ -218,3 +231,71 @@ def test_only_an_owner_with_a_lost_disk_may_move_a_cell_to_last_known(
     builder.poll_node(710, NEW, reader)
     builder.poll_node(720, None, reader, last_known=NEW)
     assert ("cell_disappeared" in builder.get_kinds()) is is_reported
+
+
+@pytest.mark.parametrize("is_rewritten", [False, True])
+def test_wiped_owner_may_list_a_status_as_last_known_until_it_writes_it(builder, is_rewritten):
+    builder.restart_node("owner", 700, "wipe")
+    if is_rewritten:
+        builder.write_status(705, REPUBLISHED)
+    status = builder.status
+    write = CellWrite("status", status.value, status.version, "acknowledged")
+    builder.events.append(record.WriteUpdate("owner", 706, write))
+    builder.poll_node(710, status, "owner")
+    builder.restart_node("reader", 720, "wipe")
+    for name in ("owner", "reader"):
+        builder.poll_node(END_S, None, name, last_known=status)
+    builder.poll_node(END_S, status, "other")
+    index = RecordIndex(builder.events)
+    findings = [
+        *check_cell_continuity(index),
+        *check_acknowledged_cells(index),
+        *measure_timing(index).findings,
+    ]
+    expected = {"cell_disappeared", "acknowledged_write_lost", "not_converged"}
+    assert {each.kind for each in findings} == (expected if is_rewritten else set())
+
+
+def poll_withheld_call(builder, time_s, name):
+    """Poll a node that has the owner's call only as last known."""
+    call = Cell(Emergency(True, "trapped", "a"), Version(1, 0xA, 500), None)
+    builder.poll_node(time_s, NEW, name, calls=(Call("a", "trapped", True),))
+    views = builder.events[-1].views
+    views[0] = replace(views[0], last_known=LateCells(emergency=call))
+
+
+@pytest.mark.parametrize(
+    ("wiped_s", "cleared_s", "is_reported"),
+    [
+        pytest.param(600, None, False, id="call of the lost disk"),
+        pytest.param(450, None, True, id="call of the present disk"),
+        pytest.param(800, None, True, id="later wipe"),
+        pytest.param(600, 650, True, id="clear of the present boot"),
+    ],
+)
+def test_only_an_uncleared_call_of_a_lost_disk_withholds_the_emergency(
+    builder, wiped_s, cleared_s, is_reported
+):
+    write_emergency(builder, 500, "a")
+    builder.restart_node("owner", wiped_s, "wipe")
+    if cleared_s:
+        write_emergency(builder, cleared_s, "a", is_active=False)
+    poll_withheld_call(builder, 700, "owner")
+    findings = check_own_cells(RecordIndex(builder.events))
+    assert any(each.time_s == 700 for each in findings) == is_reported
+
+
+@pytest.mark.parametrize(("wiped_s", "is_reported"), [(600, False), (450, True)])
+def test_reader_may_move_only_a_call_of_a_lost_disk_to_last_known(builder, wiped_s, is_reported):
+    write_emergency(builder, 500, "a")
+    builder.restart_node("owner", wiped_s, "wipe")
+    call = Cell(Emergency(True, "trapped", "a"), Version(1, 0xA, 500), None)
+    for name in NODES:
+        builder.poll_node(690, NEW, name, emergency=call)
+        if name != "reader":
+            builder.poll_node(END_S, NEW, name, emergency=call)
+    poll_withheld_call(builder, END_S, "reader")
+    index = RecordIndex(builder.events)
+    findings = [*check_cell_continuity(index), *measure_timing(index).findings]
+    expected = {"cell_disappeared", "not_converged"} if is_reported else set()
+    assert {each.kind for each in findings} == expected
