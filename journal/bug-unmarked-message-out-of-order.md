@@ -10,3 +10,13 @@
 - **Wrong guess:** Comparing chains in the store. The random search then released the retained message with the channel's next one, and the mark was missing again.
 - **Cost:** one byte in each stored cursor, and about 20 for each session with such a delivery. No frame changes.
 - **Tests:** `test_message_of_an_earlier_boot_is_late_after_a_retained_one`, `test_message_is_late_after_a_retained_one_that_the_store_has_released`.
+
+## After a gap that hides a rollback (seed 3003658)
+
+- **Cause:** A restored sender's message 3 was in the inbox. Its lost disk had a clock that was ahead, so that disk's message 136 had a higher number and stamp in the same chain. Once the reader gave up on 4 to 135, nothing showed the fork,
+  although it held the sender's `LOSS` and `FORK` cells.
+- **Fix:** If one of these cells covers the last message that passed, a gap into a new session proves no order. The reader marks deliveries "order unknown" until their age proves them newest, after a reset notice if it has given none.
+- **Wrong guess:** Treating that gap as a new fork. A plain restart after a noticed loss would then have given every reader a second reset notice.
+- **Cost:** a needless mark for an old message behind a gap, if the reader's last one was at or before a loss. No frame changes.
+- **Tests:** `test_lost_message_with_a_higher_stamp_and_number_is_marked_after_its_gap`, `test_gap_after_a_noticed_loss_gives_no_second_reset_notice`.
+- **Limit:** A reader that holds neither cell has the inputs of a plain restart whose first messages are missing. It gives the gap notice, and no mark.

@@ -357,3 +357,28 @@ def test_attached_header_that_starts_a_boot_brings_the_notice(ana, ben, dee):
     assert ana.send_message("dee", "waits for the key").body is None
     assert ben.receive_frame(ana, [ana.send_message("#all", "later")])
     assert ben.take_inbox_entries() == ["reset", "later"]
+
+
+@pytest.mark.parametrize("kind", [FORK, LOSS], ids=["fork", "loss"])
+def test_lost_message_with_a_higher_stamp_and_number_is_marked_after_its_gap(ana, ben, ridge, kind):
+    """The lost disk's clock was ahead, so its message looks like the next of the restored one."""
+    common = ana.send_message("#all", "common")
+    snapshot = ana.take_snapshot()
+    ana.wall_clock_error_s = 3600
+    ana.restart()
+    *_, lost = (ana.send_message("#all", "need help") for _ in range(3))
+    ana.wall_clock_error_s = 0
+    later = ana.restart(snapshot).send_message("#all", "all clear")
+    assert ben.deliver_records(common, later) == ["common", "all clear"]
+    ana.merge_records(lost)
+    ben.merge_records(ana.get_cell(ana, kind), lost)
+    entries = ben.wait_with_relay(ridge, GAP_TIMEOUT_S)
+    assert entries == ["reset", "gap 0-3", "need help (order unknown)"]
+
+
+def test_gap_after_a_noticed_loss_gives_no_second_reset_notice(ana, ben, ridge):
+    lost, first = ana.send_message("#all", "lost"), ana.wipe().send_message("#all", "first")
+    assert ben.deliver_records(lost, first, age_s=0) == ["lost", "reset", "first"]
+    ana.restart().send_message("#all", "missing")
+    ben.merge_records(ana.send_message("#all", "last"), age_s=1)
+    assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S) == ["gap 0-2", "last"]

@@ -275,6 +275,10 @@ class Inbox:
         is_earlier = passed_number is None and 0 <= message.stamp < cursor.tip_stamp
         if is_return or is_unrelated or hole.is_recovered or is_earlier:
             self._cross_fork(cursor, message)
+        elif passed_number is None and self._is_tip_at_loss(sender, cursor):
+            cursor.is_forked = True  # The hole may hide a fork, but it proves no further one.
+            if not cursor.reset_sessions:
+                self._add_reset(sender, cursor, message.session_id)
         is_exact = passed_number is not None or hole.link == message.link
         gap = Gap(
             message.chain_id,
@@ -414,6 +418,11 @@ class Inbox:
                 or (cursor.tip[1] >= number and cursor.tip_stamp >= 0)
             )
         )
+
+    def _is_tip_at_loss(self, sender: int, cursor: Cursor) -> bool:
+        """Return whether a known loss covers the tip. A higher stamp then proves no later send."""
+        is_covered = 0 <= cursor.tip_stamp <= self._store.get_fork_stamp(sender)
+        return is_covered and cursor.tip is not None
 
     def _pass_message(
         self, cursor: Cursor, message: Message, blocked: list[Message], now_us: int

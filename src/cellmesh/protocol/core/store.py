@@ -242,7 +242,7 @@ class RecordStore:
 
     def find_successor(self, message: Message) -> Message | None:
         """Return a held message that supersedes `message`."""
-        held, fork_stamp = self.list_messages(message.owner), self._get_fork_stamp(message.owner)
+        held, fork_stamp = self.list_messages(message.owner), self.get_fork_stamp(message.owner)
         return next((each for each in held if supersedes_message(each, message, fork_stamp)), None)
 
     def list_excess_messages(self, added: Message) -> list[Message]:
@@ -294,19 +294,20 @@ class RecordStore:
 
     def release_superseded_messages(self, added: Message) -> None:
         """Call this after `insert_message`, once any fork that `added` reveals is stored."""
-        fork_stamp = self._get_fork_stamp(added.owner)
+        fork_stamp = self.get_fork_stamp(added.owner)
         for each in list(self._retained.get(added.owner, {}).values()):
             if supersedes_message(added, each, fork_stamp):
                 self._release_message(each)
+
+    def get_fork_stamp(self, sender: int) -> int:
+        """Return the stamp up to which a message may be of a lost disk, or -1."""
+        cells = (self.cells[kind][sender] for kind in (FORK, LOSS))
+        return max((each.stamp for each in cells if each), default=-1)
 
     def _get_loss_stamp(self, sender: int) -> int:
         """Without a loss cell, return one that covers only the converted messages."""
         loss = self.cells[LOSS][sender]
         return loss.stamp if loss else -1
-
-    def _get_fork_stamp(self, sender: int) -> int:
-        cells = (self.cells[kind][sender] for kind in (FORK, LOSS))
-        return max((each.stamp for each in cells if each), default=-1)
 
     def _release_message(self, message: Message) -> None:
         del self._retained[message.owner][message.link]
