@@ -93,9 +93,10 @@ def test_reader_that_knew_a_wiped_session_needs_a_reset_notice(
     assert history.count_violations() == ({} if is_excused and arrival != "unmarked" else {kind: 1})
 
 
+@pytest.mark.parametrize("is_reader_wiped", [False, True])
 @pytest.mark.parametrize(("second_s", "expected"), [(50, {}), (35, {"message_reordered": 1})])
 def test_message_of_a_second_lost_disk_is_announced_if_it_follows_the_notice(
-    history, second_s, expected
+    history, second_s, expected, is_reader_wiped
 ):
     """Only the second disk knew of a loss, so only its message needs a notice before it."""
     status = history.write(0, 2, "known")
@@ -103,6 +104,10 @@ def test_message_of_a_second_lost_disk_is_announced_if_it_follows_the_notice(
     history.restart(0, 15, "wipe")
     history.store_copy(17, status, status)
     second = history.send(0, 18, "node-1")
+    if is_reader_wiped:  # A delivery to its lost disk precedes no notice of the present one.
+        history.notice_reset(1, 19, second)
+        history.deliver(1, 19, second)
+        history.restart(1, 21, "wipe")
     history.restart(0, 20, "wipe")
     third = history.send(0, 30, "node-1")
     history.deliver(1, 31, third)

@@ -230,7 +230,7 @@ class _InboxChecker:
             message, (each for each in resets if each.event.time_us <= overtaken_us)
         ):
             return False
-        unannounced = exemptions.list_unannounced(message, later_messages, resets)
+        unannounced = exemptions.list_unannounced(message, later_messages, resets, disk.inbox)
         return not exemptions.is_undetectable(message, unannounced, reader, overtaken_us)
 
     def _check_waits(self, message: Message, waits: list[_Wait], is_last: bool) -> None:
@@ -257,6 +257,11 @@ class _InboxChecker:
             else:
                 continue
             cause = f"never arrives, in {format_time(total_us)} of connection to a holder"
+            if wait.is_overtaken:  # Otherwise `_is_skipped` would have been true.
+                article = "a" if wait.has_reset_notice else "no"
+                cause += (
+                    f"; a message of a later disk has overtaken it, with {article} reset notice"
+                )
             self._report(wait.end_us, kind, wait.reader, message, cause)
 
     def _list_due_holdings(self, message: Message) -> IntervalSet:

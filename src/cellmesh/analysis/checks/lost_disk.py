@@ -7,7 +7,7 @@ emergency.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 import numpy as np
 
@@ -119,7 +119,7 @@ class InboxExemptions:
             self.is_announced(message, resets)
             or self.is_undetectable(
                 message,
-                self.list_unannounced(message, later_messages, resets),
+                self.list_unannounced(message, later_messages, resets, later_messages),
                 event.node,
                 overtaken_us,
             )
@@ -182,9 +182,16 @@ class InboxExemptions:
         )
 
     def list_unannounced(
-        self, message: Message, later_messages: list[Message], resets: Iterable[ResetNotice]
+        self,
+        message: Message,
+        later_messages: list[Message],
+        resets: Iterable[ResetNotice],
+        inbox: Container[Message],
     ) -> list[Message]:
-        """Return the overtaking messages that came before the first notice, or else all."""
+        """Return the overtaking messages that came before the first notice, or else all.
+
+        One that is not in `inbox` has only a gap notice, which counts as earlier.
+        """
         notices = (each for each in resets if self._concerns_loss(each, message))
         if (first := min(notices, key=lambda each: each.newest_order, default=None)) is None:
             return later_messages
@@ -192,10 +199,7 @@ class InboxExemptions:
             each
             for each in later_messages
             if each.order <= first.newest_order
-            and (
-                each in first.earlier_messages
-                or each.delivered_us.get(first.event.node, 0) < first.event.time_us
-            )
+            and (each in first.earlier_messages or each not in inbox)
         ] or later_messages
 
     def _is_inherited(self, message: Message, time_us: int) -> bool:
