@@ -288,3 +288,27 @@ def test_first_list_of_a_large_mesh_fits_the_timeout_of_a_slow_link(browser, stu
         response = page.wait_for_event("response", lambda each: each.url.endswith("/api/radios"))
         assert len(response.json()["radios"]) == 1000
         assert int(response.headers["content-length"]) * 8 / 128_000 < 10
+
+
+@pytest.mark.parametrize("button_name", ["SOS", "Clear SOS"])
+def test_failure_of_an_sos_write_does_not_take_the_keys_of_a_typing_user(
+    browser, tmp_path, button_name
+):
+    routes = []
+    with LiveMesh(tmp_path) as mesh, open_node_page(browser, mesh.data_directory, "ana") as page:
+        if button_name == "Clear SOS":
+            with mesh.connect("ana") as ana:
+                ana.set_emergency("trapped")
+        page.route("**/api/emergency", lambda route: routes.append(route))
+        page.get_by_role("button", name=button_name, exact=True).click()
+        with page.expect_request("**/api/emergency"):
+            accept_dialog(page)
+        page.locator("#text").click()
+        page.keyboard.type("two")
+        routes[0].fulfill(status=503, body="down")
+        expect(page.get_by_role("dialog")).to_contain_text("Not confirmed")
+        page.keyboard.type(" more engines")
+        assert page.locator("#text").input_value() == "two more engines"
+        expect(page.get_by_role("dialog")).to_be_in_viewport(ratio=1)
+        page.get_by_role("dialog").get_by_role("button").first.click()  # Nothing covers it.
+        expect(page.get_by_role("dialog")).to_have_count(0)

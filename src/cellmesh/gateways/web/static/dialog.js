@@ -2,13 +2,17 @@
 
 import { createElement } from "./dom.js";
 
-/** Resolve to whether the user has pressed OK. The first of `controls` gets the focus. */
-function showDialog(text, controls) {
+/**
+ * Resolve to whether the user has pressed OK. The first of `controls` gets the focus.
+ * A failure can arrive at any time, so with `isFailure` a field that has the focus keeps it:
+ * the next keys would otherwise answer the dialog unread.
+ */
+function showDialog(text, controls, isFailure = false) {
   const accept = createElement("button", { className: "primary" }, "OK");
   const form = createElement(
     "form",
     {},
-    createElement("p", { dir: "auto" }, text),
+    createElement("p", { dir: "auto", role: isFailure ? "alert" : null }, text),
     ...controls,
     accept,
   );
@@ -26,7 +30,8 @@ function showDialog(text, controls) {
     dialog.close("accept");
   });
   document.body.append(dialog);
-  dialog.showModal();
+  if (isFailure && document.activeElement?.matches("input, textarea, select")) dialog.open = true;
+  else dialog.showModal();
   return new Promise((resolve) =>
     dialog.addEventListener("close", () => {
       dialog.remove();
@@ -38,12 +43,13 @@ function showDialog(text, controls) {
 const createCancelButton = () =>
   createElement("button", { type: "button", name: "cancel", className: "link" }, "Cancel");
 
-export const showNotice = (text) => showDialog(text, []);
+export const showFailure = (text) => showDialog(text, [], true);
 
 export const requestConfirmation = (question) => showDialog(question, [createCancelButton()]);
 
 /** Resolve to null if the user cancels. */
-export async function requestText(question, value) {
+export async function requestText(question, value, isFailure) {
   const input = createElement("input", { value, dir: "auto", ariaLabel: "Answer" });
-  return (await showDialog(question, [input, createCancelButton()])) ? input.value : null;
+  const isAccepted = await showDialog(question, [input, createCancelButton()], isFailure);
+  return isAccepted ? input.value : null;
 }

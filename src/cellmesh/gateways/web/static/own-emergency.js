@@ -1,16 +1,17 @@
 // The button that raises and clears the emergency of the page's own radio.
 
 import { describeWriteError, postJson } from "./api.js";
-import { requestConfirmation, requestText, showNotice } from "./dialog.js";
+import { requestConfirmation, requestText, showFailure } from "./dialog.js";
 import { getElement, renderText } from "./dom.js";
 
 const button = getElement("own-emergency");
 let ownCall = null;
 
 /** A refused text is offered again, for editing. */
-async function raiseEmergency(heading = "Raise an emergency on every radio.", previousText = "") {
+async function raiseEmergency(failure = null, previousText = "") {
+  const heading = failure ?? "Raise an emergency on every radio.";
   const question = `${heading}\nWhat has happened? Optional, up to 40 bytes.`;
-  const text = await requestText(question, previousText);
+  const text = await requestText(question, previousText, failure !== null);
   if (text === null) return;
   await postJson("/api/emergency", { text }).catch((error) =>
     raiseEmergency(describeWriteError(error), text),
@@ -22,7 +23,7 @@ async function clearEmergency({ call_id, text }) {
   const question = `Clear your emergency${text && ` "${text}"`} on every radio?`;
   if (!(await requestConfirmation(question))) return;
   postJson("/api/emergency", { text: null, call_id }).catch((error) =>
-    showNotice(describeWriteError(error)),
+    showFailure(describeWriteError(error)),
   );
 }
 
