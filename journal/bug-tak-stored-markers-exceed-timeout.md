@@ -6,7 +6,5 @@
 - **Fix:** Until the first pong, any event restarts the timeout, for at most 10 minutes. An outage now ends at the server's first event, not at that pong:
   what users send in between is kept, and needs its delay label.
 - **Rejected:** Counting events as progress at all times. A server that sends but no longer reads would never be noticed.
-- **Limit:** The gateway sends nothing before the first pong, so a call waits for the stored markers once: 35 s here.
+- **Cost:** At each connection, the gateway waits once for the stored markers: 35 s here. Calls for help [no longer do](bug-call-waits-behind-batch.md).
 - **Test:** `test_only_stored_events_postpone_the_timeout_of_a_pong`.
-
-**Cost.** At each connection, a call waits once for the server's stored markers: 35 s for 640 at 64 kbit/s.

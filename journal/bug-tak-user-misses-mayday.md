@@ -24,3 +24,5 @@ These repeats first [overtook a reconnected user's replay](bug-tak-repeat-overta
   `test_chat_is_repeated_without_a_report`.
 - **Still open:** Each chat's repeats have their own times, so those that a link has lost can arrive newest first. Repeating all earlier chats with each
   would cost the whole history every few seconds. `test_chats_that_a_failing_link_has_lost_arrive_in_order_at_the_next_report` is the expected failure.
+- **No fix without receipts:** The gateway reads the same reports whenever the loss began and ended. So any chat that it sends may be the first to arrive after a loss of all
+  earlier ones, and only the whole history before each chat would keep the order. That is 0.4 MB for each chat. Each has its send time.

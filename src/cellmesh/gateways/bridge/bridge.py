@@ -23,7 +23,11 @@ from cellmesh.gateways.process_lock import lock_gateway
 
 RECONNECT_INTERVAL_S = 1.0
 SERVER_TIMEOUT_S = 30.0
+# What a server has stored precedes its first answers. That of 1,000 radios takes this at 8 kbit/s.
+MAX_STORED_EVENTS_DURATION_S = 600
 PING_INTERVAL_S = 15
+# Once a batch has taken this long, and at this interval, new calls for help overtake its rest.
+CALL_CHECK_INTERVAL_S = 1.0
 
 
 class Bridge:

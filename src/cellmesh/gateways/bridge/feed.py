@@ -1,11 +1,12 @@
 """The current items, and those that have changed since the server's connection last asked."""
 
 import threading
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from typing import TypeVar, cast
 
 from msgspec.structs import replace
 
+from cellmesh.client.model import InboxMessage
 from cellmesh.gateways.bridge.items import (
     Alert,
     Entry,
@@ -140,6 +141,35 @@ class Feed:
                 items = {k: cast(Item, v) for table in tables for k, v in table.items()} | items
         alerts = sort_calls(item for item in items.values() if isinstance(item, Alert))
         return [*alerts, *(item for item in items.values() if not isinstance(item, Alert))]
+
+    def list_new_alerts(self) -> list[Alert]:
+        """Return those that the server has yet to confirm, in their radios' order."""
+        with self.lock:
+            alerts = self.list_items(Alert)
+            return sort_calls(x for x in alerts if not (self.is_shown(x) or x.is_converted))
+
+    def list_urgent_entries(
+        self, skipped_keys: Container[str], max_repeat_count: int = 0
+    ) -> list[Entry]:
+        """Return the urgent messages that are not forwarded, each after its sender's earlier ones.
+
+        Of a sender's forwarded entries, the result has the newest `max_repeat_count`.
+        """
+        repeat_counts: dict[int, int] = {}  # By the address of each urgent message's sender.
+        entries = []
+        with self.lock:
+            for entry in reversed(self.list_items(Entry)):
+                item, address = entry.inbox_item, entry.inbox_item.sender_address
+                if entry.key in skipped_keys:
+                    continue
+                if self.is_forwarded(entry):
+                    if repeat_counts.get(address, max_repeat_count) < max_repeat_count:
+                        repeat_counts[address] += 1
+                        entries.append(entry)
+                elif address in repeat_counts or (isinstance(item, InboxMessage) and item.urgent):
+                    repeat_counts.setdefault(address, 0)
+                    entries.append(entry)
+        return entries[::-1]
 
     def confirm_items(self, items: list[Item]) -> None:
         """Record that the server has `items`, and evict what exceeds the history."""

@@ -1,7 +1,9 @@
 """One connection to the broker, with blocking calls. Every failure raises `OSError`."""
 
+import math
 import socket
 import threading
+import time
 from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
@@ -15,8 +17,12 @@ from paho.mqtt.reasoncodes import ReasonCode
 from paho.mqtt.subscribeoptions import SubscribeOptions
 from yarl import URL
 
-from cellmesh.gateways.bridge.bridge import SERVER_TIMEOUT_S
-from cellmesh.gateways.mqtt.topics import STATUS_TOPIC
+from cellmesh.gateways.bridge.bridge import (
+    CALL_CHECK_INTERVAL_S,
+    MAX_STORED_EVENTS_DURATION_S,
+    SERVER_TIMEOUT_S,
+)
+from cellmesh.gateways.mqtt.topics import OWNED_TOPIC_FILTERS, STATUS_TOPIC
 
 KEEPALIVE_S = 30
 SESSION_EXPIRY_S = 7 * 86_400  # For this long, the broker queues requests for a stopped gateway.
@@ -64,6 +70,11 @@ class BrokerConnection:
         self._reply_handlers: deque[ReplyHandler] = deque()
         self._window_size = WINDOW_SIZE
         self._failure: str | None = None
+        self._reply_count = 0
+        # Until the deadline, a message also restarts the timeout of a reply that is behind it.
+        self._stored_message_count = 0
+        self._stored_messages_deadline_s = time.monotonic() + MAX_STORED_EVENTS_DURATION_S
+        self._keepalive_time_s = -math.inf
         self._client = client = Client(
             CallbackAPIVersion.VERSION2,
             settings.client_id,
@@ -114,11 +125,14 @@ class BrokerConnection:
         self._client.subscribe(filters)
         self._wait_for_replies()
 
-    def unsubscribe(self, topic_filters: tuple[str, ...]) -> None:
-        """Return once the broker has handled all that this connection has sent."""
-        self._reply_handlers.append(self._create_check("to end a subscription"))
-        self._client.unsubscribe([self._prefix + each for each in topic_filters])
-        self._wait_for_replies()
+    def complete_round_trip(self, handle_delay: Callable[[], object] = lambda: None) -> None:
+        """Unsubscribe from the gateway's own topics, and return once the broker has answered.
+
+        It has then handled all that this connection has sent. While its stored messages delay
+        the answer, `handle_delay` is called every `CALL_CHECK_INTERVAL_S`. It may publish.
+        """
+        self._send_unsubscription()
+        self._wait_for_replies(handle_delay=handle_delay)
 
     def publish_retained(
         self,
@@ -126,6 +140,15 @@ class BrokerConnection:
         handle_acknowledgement: Callable[[tuple[str, bytes]], object],
     ) -> None:
         """Return once the broker has acknowledged all. With none, only check the connection."""
+        self.write_retained(publications, handle_acknowledgement)
+        self._wait_for_replies()
+
+    def write_retained(
+        self,
+        publications: Iterable[tuple[str, bytes]],
+        handle_acknowledgement: Callable[[tuple[str, bytes]], object] = lambda publication: None,
+    ) -> None:
+        """Like `publish_retained`, but wait only while the window is full."""
         for publication in publications:
 
             def handle_reply(code: ReasonCode, sent: tuple[str, bytes] = publication) -> None:
@@ -134,7 +157,6 @@ class BrokerConnection:
                     handle_acknowledgement(sent)
 
             self._publish(*publication, handle_reply)
-        self._wait_for_replies()
 
     def clear_topics(self, topics: list[str]) -> list[str]:
         """Return those that the broker has refused to clear."""
@@ -146,6 +168,10 @@ class BrokerConnection:
 
     def acknowledge_message(self, publication: Publication) -> None:
         self._client.ack(publication.packet_id, qos=1 if publication.packet_id else 0)
+
+    def _send_unsubscription(self) -> None:
+        self._reply_handlers.append(self._create_check("to end a subscription"))
+        self._client.unsubscribe([self._prefix + each for each in OWNED_TOPIC_FILTERS])
 
     def _publish(self, topic: str, payload: bytes, handle_reply: ReplyHandler) -> None:
         """paho ignores the broker's Receive Maximum (MQTT-3.3.4-7)."""
@@ -160,16 +186,34 @@ class BrokerConnection:
 
         return check_reply
 
-    def _wait_for_replies(self, max_unanswered_count: int = 0) -> None:
-        with self._condition:
-            while len(self._reply_handlers) > max_unanswered_count and not self._failure:
-                earlier_count = len(self._reply_handlers)
-                if not self._condition.wait(SERVER_TIMEOUT_S) and (
-                    len(self._reply_handlers) == earlier_count
-                ):
-                    raise TimeoutError(f"no reply within timeout_s={SERVER_TIMEOUT_S:g}")
-            if self._failure:
-                raise ConnectionError(self._failure)
+    def _wait_for_replies(
+        self, max_unanswered_count: int = 0, handle_delay: Callable[[], object] = lambda: None
+    ) -> None:
+        def is_finished() -> bool:
+            return len(self._reply_handlers) <= max_unanswered_count or bool(self._failure)
+
+        idle_duration_s = 0.0
+        while True:
+            with self._condition:
+                reply_count, message_count = self._reply_count, self._stored_message_count
+                if self._condition.wait_for(is_finished, CALL_CHECK_INTERVAL_S):
+                    break
+            if self._reply_count != reply_count:
+                idle_duration_s = 0
+            elif self._stored_message_count != message_count:
+                idle_duration_s = 0
+                self._postpone_keepalive()
+                handle_delay()
+            elif (idle_duration_s := idle_duration_s + CALL_CHECK_INTERVAL_S) >= SERVER_TIMEOUT_S:
+                raise TimeoutError(f"no reply within timeout_s={SERVER_TIMEOUT_S:g}")
+        if self._failure:
+            raise ConnectionError(self._failure)
+
+    def _postpone_keepalive(self) -> None:
+        """paho pings after `KEEPALIVE_S` without a request, and disconnects at a late answer."""
+        if time.monotonic() >= self._keepalive_time_s:
+            self._keepalive_time_s = time.monotonic() + KEEPALIVE_S / 3
+            self._send_unsubscription()
 
     def _receive_connection_reply(
         self, _client: Client, _data: Any, flags: ConnectFlags, code: ReasonCode, properties: Any
@@ -184,6 +228,7 @@ class BrokerConnection:
         self._reply_handlers[0](max(codes, key=lambda code: code.is_failure))
         with self._condition:
             self._reply_handlers.popleft()
+            self._reply_count += 1
             self._condition.notify()
 
     def _record_failure(self, reason: str) -> None:
@@ -194,6 +239,8 @@ class BrokerConnection:
 
     def _receive_message(self, _client: Client, _data: Any, message: MQTTMessage) -> None:
         """The session may still have the subscriptions of another prefix."""
+        if time.monotonic() < self._stored_messages_deadline_s:
+            self._stored_message_count += 1
         topic = message.topic.removeprefix(self._prefix)
         packet_id = message.mid if message.qos else 0
         publication = Publication(

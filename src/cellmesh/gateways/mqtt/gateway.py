@@ -3,12 +3,14 @@
 import contextlib
 import threading
 import time
+from collections.abc import Iterator
 from urllib.parse import quote
 
 from paho.mqtt.subscribeoptions import SubscribeOptions
 
 from cellmesh.errors import InputError
 from cellmesh.gateways.bridge.bridge import (
+    CALL_CHECK_INTERVAL_S,
     PING_INTERVAL_S,
     RECONNECT_INTERVAL_S,
     Bridge,
@@ -78,7 +80,8 @@ class BrokerSession:
         )
         self._receiver = RequestReceiver(bridge, self._connection, delivery_log)
         self._listed_payloads: dict[str, bytes] = {}  # What the broker had at the connection.
-        self._payloads: dict[str, bytes] = {}  # What it is known to have.
+        self._payloads: dict[str, bytes] = {}  # What it has once it has answered.
+        self._unconfirmed_alert_keys: set[str] = set()
 
     def run(self, outage_log: OutageLog) -> None:
         feed = self._bridge.feed
@@ -112,8 +115,8 @@ class BrokerSession:
     def _list_retained_topics(self) -> None:
         """An incomplete list, from a broker that drops or defers some, only causes repeats."""
         self._connection.subscribe(dict.fromkeys(OWNED_TOPIC_FILTERS, SubscribeOptions(qos=0)))
-        self._connection.unsubscribe(OWNED_TOPIC_FILTERS)
-        self._payloads = self._listed_payloads.copy()
+        self._connection.complete_round_trip(self._expedite_calls)
+        self._payloads = self._listed_payloads | self._payloads
 
     def _announce_calls(self, items: list[Item]) -> dict[str, bytes]:
         """Publish each new call, even one that has ended. Return the payloads that then apply."""
@@ -122,22 +125,31 @@ class BrokerSession:
         evicted_items = (item.item for item in items if isinstance(item, Eviction))
         names = [each.name for each in (*alerts, *evicted_items) if isinstance(each, Alert)]
         new_alerts = {
-            encode_emergency(each.name, each): [each]
+            encode_emergency(each.name, each): each
             for each in alerts
-            if not (feed.is_shown(each) or each.is_converted)
+            if not self._is_announced(each)
         }
-        self._connection.publish_retained(
-            new_alerts, lambda publication: feed.record_shown(new_alerts[publication])
-        )
+
+        def handle_acknowledgement(publication: tuple[str, bytes]) -> None:
+            feed.record_shown([new_alerts[publication]])
+            self._unconfirmed_alert_keys.discard(new_alerts[publication].key)
+
+        self._unconfirmed_alert_keys.update(each.key for each in new_alerts.values())
+        self._connection.write_retained(new_alerts, handle_acknowledgement)
         self._payloads.update(new_alerts.keys())
         # Of a radio's active calls, the topic has that of its readable cell, or else its newest.
         all_alerts = sort_calls(feed.list_items(Alert) if names else ())
         shown_alerts = {
             each.name: each
             for each in sorted(all_alerts, key=lambda alert: not alert.is_last_known)
-            if each.is_active and (feed.is_shown(each) or each.is_converted)
+            if each.is_active and self._is_announced(each)
         }
         return dict(encode_emergency(name, shown_alerts.get(name)) for name in names)
+
+    def _is_announced(self, alert: Alert) -> bool:
+        """The network thread marks an alert as shown before it discards its key."""
+        is_unconfirmed = alert.key in self._unconfirmed_alert_keys
+        return is_unconfirmed or alert.is_converted or self._bridge.feed.is_shown(alert)
 
     def _encode_items(self, items: list[Item]) -> dict[str, bytes]:
         payloads: dict[str, bytes] = {}
@@ -161,13 +173,37 @@ class BrokerSession:
             for publication in encode_item(item).items()
         }
         self._connection.publish_retained(
-            changes.items(), lambda each: self._bridge.feed.record_shown(markers.get(each, ()))
+            self._iterate_changes(changes),
+            lambda each: self._bridge.feed.record_shown(markers.get(each, ())),
         )
+
+    def _iterate_changes(self, changes: dict[str, bytes]) -> Iterator[tuple[str, bytes]]:
+        """If the broker takes long, publish new calls for help before the rest."""
+        check_time_s = time.monotonic() + CALL_CHECK_INTERVAL_S
+        expedited_topics: set[str] = set()  # `changes` may have an older payload for them.
         for topic, payload in changes.items():
+            if time.monotonic() >= check_time_s:
+                expedited_topics.update(self._expedite_calls())
+                check_time_s = time.monotonic() + CALL_CHECK_INTERVAL_S
+            if topic in expedited_topics:
+                continue
             if payload or topic.startswith("nodes/"):
                 self._payloads[topic] = payload
             else:
                 self._payloads.pop(topic, None)
+            yield topic, payload
+
+    def _expedite_calls(self) -> list[str]:
+        """Return the topics that are now current."""
+        feed = self._bridge.feed
+        items: list[Item] = [*feed.list_new_alerts(), *feed.list_urgent_entries(skipped_keys=())]
+        if not items:
+            return []
+        payloads = self._announce_calls(items) | self._encode_items(items)
+        changes = {k: v for k, v in payloads.items() if self._payloads.get(k) != v}
+        self._connection.write_retained(changes.items())
+        self._payloads |= changes
+        return list(payloads)
 
     def _handle_message(self, publication: Publication) -> None:
         if publication.topic.partition("/")[0] in ("send", "dismiss"):

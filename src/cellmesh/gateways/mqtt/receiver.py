@@ -13,7 +13,6 @@ from cellmesh.gateways.bridge.bridge import PING_INTERVAL_S, Bridge, compute_ide
 from cellmesh.gateways.bridge.items import Delivery, Message, Request, RetainedRequest
 from cellmesh.gateways.mqtt.connection import BrokerConnection, Publication
 from cellmesh.gateways.mqtt.deliveries import DeliveryLog
-from cellmesh.gateways.mqtt.topics import OWNED_TOPIC_FILTERS
 
 MAX_REQUEST_SIZE_BYTES = 4096
 # A retained request without an ID would be carried out again at each connection.
@@ -73,7 +72,7 @@ class RequestReceiver:
             self._feed.set_record(RetainedRequest(topic, request_ids[topic]))
         if deliveries or time.monotonic() >= self._ping_time_s:
             self._ping_time_s, start_time = time.monotonic() + PING_INTERVAL_S, time.time()
-            self._connection.unsubscribe(OWNED_TOPIC_FILTERS)  # paho offers no other round trip.
+            self._connection.complete_round_trip()  # paho offers no other round trip.
             self._delivery_log.remove_deliveries(deliveries)
             self._feed.record_contact(start_time)
         return is_stored

@@ -6,19 +6,18 @@ import logging
 import math
 import os
 import time
+from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterable
 
 import pytak
 from lxml import etree
 from yarl import URL
 
-from cellmesh.gateways.bridge.bridge import SERVER_TIMEOUT_S
+from cellmesh.gateways.bridge.bridge import MAX_STORED_EVENTS_DURATION_S, SERVER_TIMEOUT_S
 from cellmesh.gateways.tak.events import PONG_TYPE
 
 EVENT_END = b"</event>"
 WINDOW_SIZE = 25  # Events between two pings: about 20 kB, which 6 kbit/s carry within the timeout.
-# A server's stored events precede its first pong. Those of 1,000 radios take this at 8 kbit/s.
-MAX_STORED_EVENTS_DURATION_S = 600
 PASSWORD_VARIABLES = ("PYTAK_TLS_CLIENT_PASSWORD", "PYTAK_TLS_CERT_ENROLLMENT_PASSPHRASE")
 
 logger = logging.getLogger(__name__)
@@ -32,27 +31,35 @@ class TakConnection:
         self._progress_event = asyncio.Event()
         # Until then, or the first pong, any event restarts the timeout.
         self._stored_events_deadline_s = time.monotonic() + MAX_STORED_EVENTS_DURATION_S
-        self._unanswered_ping_count = 0
-        self._handle_pong: Callable[[], object] = lambda: None
+        self._pong_handlers: deque[Callable[[], object]] = deque()  # One for each unanswered ping.
 
     def write_event(self, event: bytes) -> None:
         self._writer.write(event)
 
-    async def send_events(
-        self, events: Iterable[bytes], ping: bytes, handle_pong: Callable[[], object]
+    def write_events(
+        self, events: Iterable[bytes], ping: bytes, handle_pong: Callable[[], object] = lambda: None
     ) -> None:
-        """Return once the server has answered a ping that follows `events`.
+        """Call `handle_pong` once the server has answered a ping that follows `events`.
 
         The protocol has no other acknowledgement. `receive_events` must be running, and calls
         `handle_pong` before it reads on. The pings between the events prove a slow link's progress.
         """
         pending_events = [event for event in events if event]
-        self._handle_pong = handle_pong
         for start_index in range(0, len(pending_events) or 1, WINDOW_SIZE):
             window = pending_events[start_index : start_index + WINDOW_SIZE]
             self._writer.write(b"".join([*window, ping]))
-            self._unanswered_ping_count += 1
-        while self._unanswered_ping_count:
+            self._pong_handlers.append(lambda: None)
+        self._pong_handlers[-1] = handle_pong
+
+    async def send_events(
+        self, events: Iterable[bytes], ping: bytes, handle_pong: Callable[[], object]
+    ) -> None:
+        """Like `write_events`, but return once the server has answered every ping."""
+        self.write_events(events, ping, handle_pong)
+        await self.wait_for_pongs()
+
+    async def wait_for_pongs(self, max_unanswered_count: int = 0) -> None:
+        while len(self._pong_handlers) > max_unanswered_count:
             self._progress_event.clear()
             try:
                 async with asyncio.timeout(SERVER_TIMEOUT_S):
@@ -79,11 +86,9 @@ class TakConnection:
                     handle_event(event)
                     if time.monotonic() < self._stored_events_deadline_s:
                         self._progress_event.set()
-                elif self._unanswered_ping_count:
+                elif self._pong_handlers:
                     self._stored_events_deadline_s = -math.inf
-                    self._unanswered_ping_count -= 1
-                    if not self._unanswered_ping_count:
-                        self._handle_pong()
+                    self._pong_handlers.popleft()()
                     self._progress_event.set()
 
 

@@ -4,11 +4,17 @@ import asyncio
 import contextlib
 import math
 import time
+from functools import partial
 
 from lxml.etree import _Element as Element
 from yarl import URL
 
-from cellmesh.gateways.bridge.bridge import PING_INTERVAL_S, RECONNECT_INTERVAL_S, Bridge
+from cellmesh.gateways.bridge.bridge import (
+    CALL_CHECK_INTERVAL_S,
+    PING_INTERVAL_S,
+    RECONNECT_INTERVAL_S,
+    Bridge,
+)
 from cellmesh.gateways.bridge.items import (
     Alert,
     Entry,
@@ -19,9 +25,10 @@ from cellmesh.gateways.bridge.items import (
     Outage,
     Radio,
     Request,
+    UserAlerts,
 )
 from cellmesh.gateways.bridge.outage_log import OutageLog
-from cellmesh.gateways.tak.connection import TakConnection, open_connection
+from cellmesh.gateways.tak.connection import WINDOW_SIZE, TakConnection, open_connection
 from cellmesh.gateways.tak.events import (
     DELIVERY_RECEIPT_TYPE,
     REFRESH_INTERVAL_S,
@@ -35,6 +42,7 @@ from cellmesh.gateways.tak.receiver import EventReceiver
 from cellmesh.gateways.tak.replay import MAX_REPEAT_RATE_HZ, ReplayLog
 
 DEFAULT_PORTS = {"tcp": 8087, "tls": 8089}
+MAX_WINDOW_COUNT = 2  # Unanswered ones, which a new call follows: 5 s at 64 kbit/s.
 
 
 async def serve_server(
@@ -74,6 +82,9 @@ class TakSession:
         self._markers = ServerMarkers(bridge, encoder)
         self._refresh_time_s = -math.inf
         self._min_refresh_time_s = -math.inf  # Of one for a new user.
+        self._written_keys: set[str] = set()  # Of the alerts and entries that await confirmation.
+        self._unconfirmed_user_records: list[UserAlerts] = []
+        self._call_check_time_s = math.inf  # It is finite while a batch is being sent.
 
     async def run(self, outage_log: OutageLog) -> None:
         loop = asyncio.get_running_loop()
@@ -81,6 +92,7 @@ class TakSession:
         # `gather` and `TaskGroup` drop a cancellation that coincides with a task's failure.
         tasks = [
             asyncio.create_task(self._send_changes(outage_log)),
+            asyncio.create_task(self._expedite_calls()),
             asyncio.create_task(self._connection.receive_events(self._handle_event)),
         ]
         try:
@@ -112,12 +124,13 @@ class TakSession:
 
     async def _send_changes(self, outage_log: OutageLog) -> None:
         status = self._feed.get_item(NodeStatus, "status")
-        await self._send_events([self._encode_contact(status)], [])
+        await self._send_batch([self._encode_contact(status)], [], [], status)
         self._bridge.save_state()  # Without a stored contact, a kill would give no outage.
         while True:
             self._wake_event.clear()
             old_status, status = status, self._feed.get_item(NodeStatus, "status")
             is_refresh = status != old_status or time.monotonic() >= self._refresh_time_s
+            self._write_missed_alerts()  # A replay has the later calls.
             events = []
             if is_refresh:
                 self._refresh_time_s = time.monotonic() + REFRESH_INTERVAL_S
@@ -125,12 +138,9 @@ class TakSession:
                 self._min_refresh_time_s = time.monotonic() + radio_count / MAX_REPEAT_RATE_HZ
                 events.append(self._encode_contact(status))
             items = self._feed.take_changes(include_unchanged=is_refresh)
-            events += [self._encode_item(item, status) for item in self._select_items(items)]
-            missed_events, user_records = self._missed_alerts.take_events()
-            await self._send_events(missed_events + events, items)  # A replay has the later calls.
-            for record in user_records:
-                self._feed.set_record(record)
+            await self._send_batch(events, self._select_items(items), items, status)
             self._bridge.confirm_items(items)
+            self._written_keys -= {item.key for item in items}
             outage_log.report_recovery()
             log = self._replay_log
             due_time_s = min(log.replay_time_s, log.urgent_replay_time_s, self._refresh_time_s)
@@ -139,8 +149,18 @@ class TakSession:
                 async with asyncio.timeout(max(0, timeout_s)):
                     await self._wake_event.wait()
 
-    async def _send_events(self, events: list[bytes], items: list[Item]) -> None:
-        start_time = time.time()
+    async def _send_batch(
+        self,
+        first_events: list[bytes],
+        due_items: list[Item],
+        items: list[Item],
+        status: NodeStatus | None,
+    ) -> None:
+        """Return once the server has `first_events` and `due_items`, and mark `items` as shown.
+
+        All but the alerts are paced, so that the link's buffers hold little before a new call.
+        """
+        start_time, ping = time.time(), self._encoder.encode_ping()
 
         def handle_pong() -> None:
             if self._receiver.is_live:
@@ -151,7 +171,42 @@ class TakSession:
             self._receiver.is_live = True  # The server's stored events precede its first pong.
             self._feed.record_shown(items)
 
-        await self._connection.send_events(events, self._encoder.encode_ping(), handle_pong)
+        self._call_check_time_s = time.monotonic() + CALL_CHECK_INTERVAL_S
+        end_index = max(WINDOW_SIZE, sum(isinstance(item, Alert) for item in due_items))
+        events = first_events + self._encode_items(due_items[:end_index], status)
+        for start_index in range(end_index, len(due_items), WINDOW_SIZE):
+            self._connection.write_events(events, ping)
+            await self._connection.wait_for_pongs(MAX_WINDOW_COUNT - 1)
+            events = self._encode_items(due_items[start_index : start_index + WINDOW_SIZE], status)
+        await self._connection.send_events(events, ping, handle_pong)
+        self._call_check_time_s = math.inf
+
+    async def _expedite_calls(self) -> None:
+        """Write new calls for help into a slow batch. The next one repeats them under their IDs."""
+        while True:
+            await asyncio.sleep(CALL_CHECK_INTERVAL_S)
+            if time.monotonic() < self._call_check_time_s:
+                continue
+            self._write_missed_alerts()
+            items: list[Item] = [
+                *(each for each in self._feed.list_new_alerts() if self._is_new_alert(each)),
+                *self._feed.list_urgent_entries(self._written_keys, WINDOW_SIZE),
+            ]
+            if items:
+                events, ping = self._encode_items(items, None), self._encoder.encode_ping()
+                self._connection.write_events(events, ping, partial(self._feed.record_shown, items))
+
+    def _write_missed_alerts(self) -> None:
+        if self._unconfirmed_user_records:  # `take_events` would repeat their alerts.
+            return
+        events, self._unconfirmed_user_records = self._missed_alerts.take_events()
+
+        def handle_pong() -> None:
+            while self._unconfirmed_user_records:
+                self._feed.set_record(self._unconfirmed_user_records.pop())
+
+        if self._unconfirmed_user_records:
+            self._connection.write_events(events, self._encoder.encode_ping(), handle_pong)
 
     def _select_items(self, items: list[Item]) -> list[Item]:
         """Return those that the server needs, and before them what a user may have missed."""
@@ -190,6 +245,13 @@ class TakSession:
         radio = self._feed.get_item(Radio, f"radio/{self._bridge.locator.node_name}")
         return self._encoder.encode_contact(radio, status is not None and status.is_connected)
 
+    def _is_new_alert(self, alert: Alert) -> bool:
+        return not (self._feed.is_shown(alert) or alert.key in self._written_keys)
+
+    def _encode_items(self, items: list[Item], status: NodeStatus | None) -> list[bytes]:
+        """Write the result at once: later calls rely on the server getting it first."""
+        return [self._encode_item(item, status) for item in items]
+
     def _encode_item(self, item: Item, status: NodeStatus | None) -> bytes:
         """The result is empty if the server needs nothing."""
         match item:
@@ -200,12 +262,15 @@ class TakSession:
             case Marker():
                 return self._markers.encode_marker(item)
             case Alert():
-                is_new = not self._feed.is_shown(item)
+                if is_new := self._is_new_alert(item):
+                    self._written_keys.add(item.key)
                 events = self._encoder.encode_alert(item, is_new)
                 if is_new and not item.is_converted:
                     events += self._missed_alerts.encode_receipt_requests(item)
                 return events
             case Entry():
+                if not self._feed.is_forwarded(item):
+                    self._written_keys.add(item.key)
                 return self._encoder.encode_entry(item)
             case Request():
                 return self._encoder.encode_outcome(item)

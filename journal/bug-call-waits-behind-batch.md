@@ -1,0 +1,20 @@
+# On a slow link, a call for help waited behind the history
+
+- **Found by:** a model tester for TAK. A model then looked for the same mistake in the MQTT gateway.
+- **Symptom:** With 500 chats and 64 kbit/s to the server, an SOS took 52 s to reach a TAK user, and 23 s to reach an MQTT client. With 640 markers stored in taky, it took 35 s.
+- **Cause:** Each gateway finished a batch before it looked for changes. The TAK gateway also wrote the whole batch at once, so the link's buffers held all of it.
+- **Fix:** Once a batch has taken a second, and then every second, both gateways write the new calls into it. `Feed` selects them: each unconfirmed alert, and each
+  urgent message after its sender's earlier ones. The TAK gateway keeps two windows of 25 events unanswered. The three cases now take 2.0, 1.5 and 8 s. The last includes the gateway's start and the mesh's delay.
+
+| Option | Outcome |
+|---|---|
+| Take a new batch after each window | Rejected. Replays come faster than a slow link drains them, so their order or their end would suffer. |
+| Move a call out of its batch | Rejected. The batch's older state of that radio could follow and undo it. An early copy under the same ID changes no bookkeeping. |
+| Copy calls at once, on any link | Rejected. A fast link would carry each call twice. |
+| Let an urgent message overtake its sender's earlier ones | Rejected. "Evacuate" would precede "Hold your position". |
+
+- **Cost:** On a slow link, TAK gets an expedited call twice under one UID, and up to 25 of its sender's earlier chats again. A TAK batch needs a round trip for every 50 events.
+  A user whose stored report the gateway has yet to read gets no receipt request, and so the alert once more.
+- **Limits:** An urgent message follows all of its sender's messages that the server has never had. At a gateway's first start, 250 of them took 26 s for TAK and 11 s for MQTT.
+  A TAK user who lacks over 25 of that sender's chats gets the older ones afterwards.
+- **Test:** `test_call_overtakes_a_stalled_tak_batch`, `test_call_overtakes_a_slow_mqtt_batch`.
