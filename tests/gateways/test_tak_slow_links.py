@@ -209,3 +209,20 @@ def test_chats_that_a_failing_link_has_lost_arrive_in_order_at_the_next_report()
     check_limit(
         [first_s - 130, second_s - 130, first_s - second_s + 10], promised=10, tolerated=130
     )
+
+
+@expect_miss("a new user gets an earlier urgent message with the history, which has a rate limit")
+def test_user_who_joins_after_another_gets_an_earlier_urgent_message_at_once():
+    log, urgent = ReplayLog(), Entry(InboxMessage(1, 0, "1", "ana", 1, "#all", "help", urgent=True))
+    items = [*(Outage(index, 0) for index in range(HISTORY_SIZE - 1)), urgent]
+    for item in items:
+        log.record_item(item, None)
+    log.record_report("first", 300, 0)
+    assert log.take_replay(0) == items
+    log.record_report("second", 300, 1)
+    for now_s in range(1, 100):
+        replay = log.take_replay(now_s, now_s >= log.replay_time_s) + log.take_urgent_replay(now_s)
+        if urgent in replay:
+            break
+    assert replay == items
+    check_limit([now_s - 1], promised=5, tolerated=25)
