@@ -28,7 +28,7 @@ In seed 2000922 the owner had itself heard the deletion, and still moved the pla
 
 | Case | Test |
 |---|---|
-| The place is lost if the new disk creates, deletes and again creates a place in its cell before it hears anything (7 of 1,350 random histories), or if all 16 cells are in use | `test_unseen_places_outlast_the_deletion_of_a_new_one` |
+| The place is lost if its holders see the new disk create, delete and again create a place in its cell before the owner has their report, if a restored disk reuses the cell twice, or if all 16 cells are in use | `test_unseen_places_outlast_the_deletion_of_a_new_one` |
 | A deleted place returns if a reader that missed the deletion reports first (seeds 330092, 1002981 and 1004785 with `--fire-day`, the last two with `--season`). Another reader's report deletes it again, unless that one has since seen the new place deleted. A new reader shows it as current | `test_deleted_place_stays_deleted_after_the_deletion_of_a_new_one` |
 
 | Option | Why not built |
@@ -36,6 +36,13 @@ In seed 2000922 the owner had itself heard the deletion, and still moved the pla
 | Two replaced versions for each cell | It moves the limit by one reuse, and doubles what each lost disk spreads |
 | One record for each replaced place, by its id | Each lost disk would spread every place that its owner ever deleted, since no reader knows which versions are of the new disk |
 | The owner waits for other readers' reports | A hazard is then missing for that long, and the reader that knows better may be away |
+
+## A cell that is reused out of range
+
+A wiped radio that created, deleted and again created a place before it met the mesh lost the old place of that cell: each reuse raised the stamp below which the owner moves nothing. A disk that has found the cell empty now keeps the range of its own earlier
+versions there, and still moves a place from below it. In 3,000 random histories with dense wipes, restores and isolation, 114 lost a place before and 54 after. The same 6 revived one, and none got worse. It costs 19 bytes on the disk for each reused cell.
+We also tried to treat a reuse as an edit, with the last 32 stamps and deleted ids. That lost a place in 53, and in `test_editing_a_restored_place_replaces_no_unseen_one`, so we kept the range.
+Test: `test_unseen_place_outlasts_the_reuse_of_its_cell_in_isolation`.
 
 ## After a rollback
 

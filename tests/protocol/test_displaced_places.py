@@ -130,6 +130,31 @@ def test_unseen_places_outlast_the_deletion_of_a_new_one(ana, ben, is_reused):
 
 
 @pytest.mark.parametrize("is_clock_set", [False, True])
+@pytest.mark.parametrize("reuse_count", [1, 3])
+def test_unseen_place_outlasts_the_reuse_of_its_cell_in_isolation(
+    ana, ben, reuse_count, is_clock_set
+):
+    ana.write_status("on scene")
+    write_place(ana, 0, HAZARD, ben)
+    ana.boot({}, is_clock_set)
+    for place_id in range(10, 10 + reuse_count):
+        write_place(ana, 0, SPRING._replace(place_id=place_id))
+        write_place(ana, 0, None)
+    write_place(ana, 0, HELISPOT)
+    ben.receive_all(ana)
+    assert_places([HAZARD, HELISPOT], ana.restart(), ben)
+
+
+def test_place_that_a_wiped_owner_has_republished_and_deleted_stays_deleted(ana, ben):
+    ana.write_status("on scene")
+    write_place(ana, 0, HAZARD, ben)
+    ana.wipe()
+    for place in (HAZARD, None, HELISPOT):
+        write_place(ana, 0, place)
+    assert_places([HELISPOT], ana, ben)
+
+
+@pytest.mark.parametrize("is_clock_set", [False, True])
 @pytest.mark.parametrize("has_stale_holder", [False, True])
 def test_place_whose_deletion_no_reader_saw_stays_deleted(
     ana, ben, cho, has_stale_holder, is_clock_set

@@ -96,8 +96,10 @@ class OwnCell(msgspec.Struct, array_like=True):
     disk_tag: int | None = None  # See `overwrites.py`.
     is_restored: bool = False  # Of an emergency or a place: the host has put it back from a backup.
     sent_stamp: int | None = None  # With `seen_stamp`: that place's first stamp on a set clock.
-    deleted_value: str | None = None  # Of a deletion: the place that it has deleted.
+    deleted_value: str | None = None  # The last place that a client has deleted from this cell.
     later_stamps: tuple[int, ...] = ()  # The last ones that have followed `sent_stamp`.
+    # If this disk found the cell empty: the first and last stamp of its earlier places there.
+    earlier_stamp_range: tuple[int, int] | None = None
 
 
 def _get_unit_ms(kind: int) -> int:
@@ -105,13 +107,25 @@ def _get_unit_ms(kind: int) -> int:
 
 
 def _inherit_place_stamps(own: OwnCell, old: OwnCell | None) -> None:
-    if old is None or old.seen_stamp is None or is_other_place(old.value, own.value):
-        own.seen_stamp = old.stamp if old else 0
-    else:
+    if old is None:
+        own.seen_stamp = 0
+        return
+    is_deletion = own.value == DELETED_PLACE != old.value
+    own.deleted_value = old.value if is_deletion else old.deleted_value
+    if old.seen_stamp is not None and not is_other_place(old.value, own.value):
         own.seen_stamp, own.sent_stamp = old.seen_stamp, old.sent_stamp
-        own.later_stamps = old.later_stamps
-    if old and own.value == DELETED_PLACE:
-        own.deleted_value = old.deleted_value or old.value
+        own.later_stamps, own.earlier_stamp_range = old.later_stamps, old.earlier_stamp_range
+    elif old.seen_stamp == 0:  # A lost disk's place may still precede all versions of this disk.
+        own.seen_stamp = 0
+        first_stamp = old.earlier_stamp_range[0] if old.earlier_stamp_range else old.sent_stamp
+        own.earlier_stamp_range = None if first_stamp is None else (first_stamp, old.stamp)
+    else:
+        own.seen_stamp = old.stamp
+
+
+def _is_of_earlier_place(own: OwnCell, stamp: int) -> bool:
+    stamps = own.earlier_stamp_range
+    return stamps is not None and stamps[0] <= stamp <= stamps[1]
 
 
 def _may_have_sent(own: OwnCell, stamp: int) -> bool:
@@ -259,7 +273,11 @@ class Owner:
             return
         if source.deleted_value and have_same_id(source.deleted_value, value):
             return
-        if not _may_have_sent(source, successor_stamp) or displaced.stamp > source.stamp:
+        if _is_of_earlier_place(source, displaced.stamp):
+            return
+        is_own = _may_have_sent(source, successor_stamp)
+        is_own |= _is_of_earlier_place(source, successor_stamp)
+        if not is_own or displaced.stamp > source.stamp:
             value = DELETED_PLACE  # The lost disk itself has replaced it.
         if displaced.stamp < source.seen_stamp + (value != DELETED_PLACE):
             return
@@ -341,12 +359,14 @@ class Owner:
 
     def _note_replaced_place(self, own: OwnCell, cell: Cell) -> None:
         """A lost disk's version shows that no earlier one of its cell is to be moved."""
+        if _is_of_earlier_place(own, cell.stamp):
+            return
         if own.sent_stamp is not None and cell.stamp < own.sent_stamp:
             own.seen_stamp = cell.stamp - 1
             self._context.store_record(f"{OWN_KEY_PREFIX}{cell.kind}", own)
 
     def _find_target_kind(self, source_kind: int, min_stamp: int, value: str) -> int | None:
-        """An empty cell goes first: a reuse would raise a `seen_stamp` above unseen places."""
+        """An empty cell goes first: a reuse may raise a `seen_stamp` above unseen places."""
         places = {kind: own for kind, own in self._own.items() if kind in PLACE_KINDS}
         kinds = [
             kind
