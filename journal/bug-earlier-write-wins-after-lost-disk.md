@@ -72,6 +72,7 @@ A call for help is [safe](calls.md) in all of these, and the owner says `last_kn
 | A new reader withholds a restored place that is older than an adopted one | The code counts places oldest first | A range of places. Not built: with 16 places that is 1,096 codes instead of 136, so a wrong set of texts would pass once in 950 times instead of 7,700 | `test_wiped_reader_shows_a_restored_place_that_is_older_than_an_adopted_one` |
 | A clear takes the cell of a later call that was raised in contact, while the clear's disk has ended calls of other boots | Only the last end receipts travel with it | All of them, or waiting for the call log | `test_call_keeps_its_cell_over_an_earlier_clear_of_a_leading_wall_clock` |
 | A write without a wall clock, dated by a lagging mesh clock, yields after a restart (season seeds 3022 and 40059: telemetry that never left its owner) | A restored backup of an earlier write looks the same | A receipt for every write without a wall clock, also in contact | `test_later_status_is_kept_although_nothing_orders_it` |
+| A wiped radio writes a position or telemetry on a paused mesh clock and restarts, while that clock leads its wall clock or it has none (season seeds 3004536, 3000426, 3000417 and 3001940, the last two with `--roster`, where both values were equal). The next fix or reading replaces it | The owner's inputs are those of a rollback to that write, after which the mesh clock has jumped. Keeping the write would revive a backup's position there | A write time in each row. Not built: a row has no room, and a receipt would cost 9 bytes for each fix | `test_later_position_wins_on_a_mesh_clock_that_leads_the_wall_clock` |
 | Readers store an earlier status with a higher stamp until its owner is heard again, and list it as `last_known` | Stores must agree, so only the owner chooses by the write times | | |
 
 Where the two disks' wall clocks were both set, and one was wrong, the later wall time wins even if the stamps were right.

@@ -60,6 +60,34 @@ def test_position_on_a_paused_mesh_clock_outranks_an_earlier_one(ana, ben, ridge
     assert {x.view_owner(ana).cells[POSITION].copy.value for x in (ana, ben)} == {later.value}
 
 
+@pytest.mark.parametrize(
+    "is_wiped", [False, pytest.param(True, marks=mark_open_bug(EarlierWriteStoredError))]
+)
+def test_later_position_wins_on_a_mesh_clock_that_leads_the_wall_clock(ana, ben, ridge, is_wiped):
+    """In both histories the owner boots with the lower stamp, and then hears the higher one."""
+    ridge.wall_clock_error_s = HOUR_S
+    ana.synchronize_clocks(ridge.restart())
+    paused_disk = ridge.take_snapshot()
+    first = ana.write_position(45.1)
+    disk = ana.take_snapshot()
+    ana.timeline.advance(600)
+    earlier, later = first, ana.write_position(45.2)
+    ben.receive_all(ana)
+    ana.timeline.advance(60)
+    if is_wiped:
+        ridge.wall_clock_error_s = None
+        ridge.boot(paused_disk)
+        ana.boot({}, is_clock_set=False)
+        ana.synchronize_clocks(ridge)
+        earlier, later = later, ana.write_position(45.1)
+        disk = ana.take_snapshot()
+    exchange_cells(ana.restart(disk), ben)
+    if (value := ben.view_owner(ana).cells[POSITION].copy.value) != later.value:
+        assert value == earlier.value
+        assert POSITION in ana.view_owner(ana).last_known
+        raise EarlierWriteStoredError
+
+
 @pytest.mark.parametrize("is_clock_corrected", [False, True])
 def test_restored_position_of_a_leading_wall_clock_yields_to_its_successor(
     ana, ben, is_clock_corrected
