@@ -104,9 +104,9 @@ class FaultContext:
             now_us = simulation.get_host(node).clock.to_monotonic_us(simulation.now_us)
             view = simulation.get_node(node).get_owner(now_us, node)
             self.endable_calls.update((node, call.call_id) for call in (view.calls if view else ()))
+            if write.text is None and write.call_id is None:
+                self.endable_calls.update(key for key in self.calls_us if key[0] == node)
         call = unpack_call(str(simulation.write_cell(node, write).value))
-        if write.text is None and write.call_id is None:
-            self.endable_calls.update(key for key in self.calls_us if key[0] == node)
         if call is not None and call.is_active:
             self.calls_us[node, call.call_id] = simulation.now_us
 
