@@ -12,7 +12,7 @@ from cellmesh.errors import InputError
 from cellmesh.storage.files import write_private_file
 from cellmesh.versioned_json import decode_versioned_json
 
-FORMAT_VERSION = 2  # Version 1 lacks `names`.
+FORMAT_VERSION = 2  # Version 1 lacks `names` and `last_stamp`.
 ADMINISTRATOR_NAME = "administrator.json"
 
 
@@ -23,6 +23,8 @@ class AdministratorFile(msgspec.Struct, frozen=True):
     # The address of each name that it has given, by lookup key. Such a node would give one again.
     names: dict[str, int] = {}
     format_version: int = FORMAT_VERSION
+    # Of its last change of a name or channels. A node on a lagging clock would sign a lower one.
+    last_stamp: int = 0
 
     @property
     def may_have_undone_revocations(self) -> bool:

@@ -260,6 +260,7 @@ class RosterEntry(Struct, frozen=True):
     state: Literal["member", "walk_in", "revoked"]
     is_pending: bool  # This node signed a change of it, and no other is known to hold that.
     version: int = 0  # It differs for each change of the name or channels; 0 before the first.
+    stamp: int = 0  # Of the last of those changes, in milliseconds of the mesh clock.
 
 
 class Roster(Struct, frozen=True):

@@ -13,6 +13,7 @@ Cursor = Annotated[int, Meta(ge=0, lt=2**62)]
 IdempotencyKey = Annotated[str, Meta(min_length=1, max_length=64)]
 # Looking a name up normalizes it, in a time that is quadratic in a run of combining marks.
 Name = Annotated[str, Meta(max_length=256)]
+Stamp = Annotated[int, Meta(ge=0, lt=7_258_118_400_000)]  # In milliseconds, before 2200.
 PlaceId = Annotated[int, Meta(ge=1, lt=2**32)]
 
 
@@ -152,6 +153,7 @@ class AddRadio(Request, tag="add_radio"):
     administrator_key: Key
     identity: RadioIdentity
     channels: Channels | None = None
+    previous_stamp: Stamp = 0  # As for `SetRadio`.
 
 
 class SetRadio(Request, tag="set_radio"):
@@ -159,6 +161,7 @@ class SetRadio(Request, tag="set_radio"):
     name: Name
     roster_name: Name | None = None
     channels: Channels | None = None
+    previous_stamp: Stamp = 0  # The highest `stamp` of an earlier change, through any node.
 
 
 class RevokeRadio(Request, tag="revoke_radio"):

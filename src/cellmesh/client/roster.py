@@ -69,7 +69,7 @@ class RosterClient(NodeClient):
             )
         )
         try:
-            addition = requests.AddRadio(stored.key, identity, channel_names)
+            addition = requests.AddRadio(stored.key, identity, channel_names, stored.last_stamp)
             entry = self._send_request(addition, RosterEntry)
         except RequestRefusedError as error:
             if identity.name in earlier_names:
@@ -78,7 +78,7 @@ class RosterClient(NodeClient):
                 f"{identity.name!r} runs as a walk-in, but is not on the roster: {error}"
             ) from error
         with lock_administrator_file(self._directory):
-            self._record_name(self._read_current_file(), entry.name, entry, "added")
+            self._record_entry(self._read_current_file(), entry.name, entry, "added")
         return entry
 
     def set_radio(
@@ -90,10 +90,12 @@ class RosterClient(NodeClient):
             stored = self._read_current_file()
             if roster_name is not None:
                 self._validate_unused_name(stored, roster_name, name)
-            request = requests.SetRadio(stored.key, name, roster_name, channel_names)
+            request = requests.SetRadio(
+                stored.key, name, roster_name, channel_names, stored.last_stamp
+            )
             entry = self._send_request(request, RosterEntry)
-            if roster_name is not None:
-                self._record_name(stored, roster_name, entry, "renamed")
+            action = "changed" if roster_name is None else "renamed"
+            self._record_entry(stored, roster_name, entry, action)
         return entry
 
     def revoke_radio(self, name: str) -> RosterEntry:
@@ -139,11 +141,13 @@ class RosterClient(NodeClient):
             owner_name = owner_name or f"address-{address}"
             raise RequestRefusedError(f"{name=} is or was a name of {owner_name!r}")
 
-    def _record_name(
-        self, stored: AdministratorFile, name: str, entry: RosterEntry, action: str
+    def _record_entry(
+        self, stored: AdministratorFile, name: str | None, entry: RosterEntry, action: str
     ) -> None:
-        names = stored.names | {_get_name_key(name): entry.address}
-        self._record_change(msgspec.structs.replace(stored, names=names), entry, action)
+        names = stored.names | ({} if name is None else {_get_name_key(name): entry.address})
+        last_stamp = max(stored.last_stamp, entry.stamp)
+        contents = msgspec.structs.replace(stored, names=names, last_stamp=last_stamp)
+        self._record_change(contents, entry, action)
 
     def _record_change(self, contents: AdministratorFile, entry: RosterEntry, action: str) -> None:
         try:

@@ -3,6 +3,7 @@
 import contextlib
 import re
 from collections.abc import Callable, Sequence
+from functools import partial
 
 from cellmesh.client import model, requests
 from cellmesh.client.directory import DataDirectory, Manifest, resolve_name
@@ -91,6 +92,9 @@ class RosterApi:
             address = self.resolve_address(request.name)
             return RosterChange(key, address, revoked=(address, *request.revoked_addresses))
         channels = None if request.channels is None else parse_roster_channels(request.channels)
+        create_entry_change = partial(
+            RosterChange, key, channels=channels, previous_stamp=request.previous_stamp
+        )
         if isinstance(request, requests.AddRadio):
             identity = request.identity
             name = self._parse_unused_name(identity.name, identity.address)
@@ -101,14 +105,14 @@ class RosterApi:
                 parse_roster_channels(identity.channels),
                 identity.public_key,
             )
-            return RosterChange(key, identity.address, member, channels=channels)
+            return create_entry_change(identity.address, member)
         address = self.resolve_address(request.name)
         if request.roster_name is None:
             if channels is None:
                 raise InputError("the change has neither a new name nor channels")
-            return RosterChange(key, address, channels=channels)
+            return create_entry_change(address)
         name = self._parse_unused_name(request.roster_name, address)
-        return RosterChange(key, address, name=name, channels=channels)
+        return create_entry_change(address, name=name)
 
     def convert_entry(self, entry: RosterEntry) -> model.RosterEntry:
         member = entry.member
@@ -121,6 +125,7 @@ class RosterApi:
             "revoked" if entry.is_revoked else "member" if entry.is_on_roster else "walk_in",
             entry.is_pending,
             entry.version,
+            entry.stamp,
         )
 
     def _reload_names(self) -> None:

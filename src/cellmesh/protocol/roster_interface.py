@@ -20,6 +20,7 @@ class RosterChange:
     channels: tuple[str, ...] | None = None
     # Makes it a revocation: `address`, and those revoked earlier, which the node may not know.
     revoked: tuple[int, ...] = ()
+    previous_stamp: int = 0  # Of the administrator's last entry, which the node may not know.
 
 
 class RosterEntry(NamedTuple):
@@ -31,6 +32,7 @@ class RosterEntry(NamedTuple):
     is_revoked: bool
     is_pending: bool  # A change was signed here, and no other node is known to hold it.
     version: int = 0  # It differs for each change of the name or channels; 0 before the first.
+    stamp: int = 0  # Of the last change of the name or channels.
 
 
 class RosterView(NamedTuple):

@@ -21,7 +21,7 @@ from typing import Any, cast
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.core.attachments import list_message_attachments
 from cellmesh.protocol.core.call_log import CallLogs
-from cellmesh.protocol.core.clock import WALL_MARGIN_US, MeshClock
+from cellmesh.protocol.core.clock import MILLISECOND_US, WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.columns import iterate_column
 from cellmesh.protocol.core.confirmations import ConfirmedSets
 from cellmesh.protocol.core.directory import BodyCodec, Directory
@@ -223,7 +223,12 @@ class NodeState:
         return message.id
 
     def change_roster(self, change: RosterChange, now_us: int) -> RosterEntry:
-        self._merge_signed_cell(self.roster.sign_change(change, now_us), now_us, now_us, True)
+        """Repair finds no record of the future, so a lagging clock takes `previous_stamp`."""
+        cell = self.roster.sign_change(change, now_us)
+        previous_us = change.previous_stamp * MILLISECOND_US
+        if previous_us > now_us + self.clock.offset_us + WALL_MARGIN_US:
+            self.note_clock(previous_us, now_us)
+        self._merge_signed_cell(cell, now_us, now_us, True)
         return self.roster.view_entry(change.address)
 
     def end_session(self, now_us: int) -> None:

@@ -78,7 +78,7 @@ class Roster:
         self.validate_signer(key)
         if change.revoked:
             return self._sign_revocation(change, now_us)
-        stamp = self._compute_stamp(ROSTER, address, now_us)
+        stamp = max(self._compute_stamp(ROSTER, address, now_us), change.previous_stamp + 1)
         value = self._build_entry(change, stamp).to_value(stamp)
         return sign_version(key, Cell(address, ROSTER, stamp, value))
 
@@ -125,6 +125,7 @@ class Roster:
             directory.is_revoked(address),
             self._is_pending(address),
             entry.name_stamp + entry.channels_stamp,
+            max(entry.name_stamp, entry.channels_stamp),
         )
 
     def view_entries(self, first_contact_us: int, now_us: int) -> RosterView:

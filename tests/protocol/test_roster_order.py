@@ -1,0 +1,58 @@
+"""The later of two roster changes wins, also if its signer has booted alone on a lagging clock."""
+
+import pytest
+
+from cellmesh.node.writes import RosterWrite
+from cellmesh.protocol.roster_interface import RosterChange
+from cellmesh.simulation.administrator import Administrator
+from tests.support.open_bugs import check_limit, expect_miss
+
+NAMES = ("ridge", "ana", "ben", "cho")
+
+
+def change_roster(mesh, signer, name, previous_stamp=0):
+    key = Administrator.from_provisionings(mesh.provisionings).key
+    change = RosterChange(
+        key, NAMES.index("cho"), name=name, channels=(f"#{name}",), previous_stamp=previous_stamp
+    )
+    return mesh._complete_write(signer, RosterWrite(change))
+
+
+def get_entry_fields(mesh, reader):
+    entry = mesh.get_node(reader).view_roster(0).entries[NAMES.index("cho")]
+    return entry.names[-1:], entry.member.channels
+
+
+@pytest.mark.parametrize(
+    "has_previous_stamp",
+    [True, pytest.param(False, marks=expect_miss("journal/bug-roster-change-on-lagging-clock.md"))],
+)
+def test_change_on_a_lagging_clock_outranks_an_earlier_one(start_mesh, has_previous_stamp):
+    mesh = start_mesh(duration_s=1500)
+    for action in ("crash", "clock_unset", "partition"):
+        mesh.apply_action(action, ["ben"])
+    mesh.advance(600)
+    earlier = change_roster(mesh, "ana", "earlier")
+    mesh.apply_action("start", ["ben"])
+    mesh.advance(60)
+    change_roster(mesh, "ben", "later", earlier.stamp * has_previous_stamp)
+    mesh.apply_action("heal")
+    mesh.advance(300)
+    fields = {get_entry_fields(mesh, each) for each in NAMES}
+    assert fields in ({((name,), (f"#{name}",))} for name in ("earlier", "later"))
+    assert mesh.finish().violations == []
+    check_limit([len(fields - {(("later",), ("#later",))})], 0, 1)
+
+
+def test_change_above_the_stamp_of_a_leading_clock_reaches_a_wiped_radio(start_mesh):
+    """The node that has signed on the leading clock never returns."""
+    mesh = start_mesh(duration_s=1500)
+    leading_stamp = change_roster(mesh, "ana", "earlier").stamp + 86_400_000
+    mesh.advance(60)
+    change_roster(mesh, "ana", "later", leading_stamp)
+    mesh.advance(300)
+    for action in ("crash", "wipe", "start"):
+        mesh.apply_action(action, ["ben"])
+    mesh.advance(300)
+    assert {get_entry_fields(mesh, each) for each in NAMES} == {(("later",), ("#later",))}
+    assert mesh.finish().violations == []
