@@ -121,3 +121,36 @@ def test_call_after_messages_to_an_unknown_walk_in_survives_its_sender(start_mes
     mesh.wait_until(lambda: mesh.read_inbox("ben"), 120)
     assert read_texts(mesh, "ben") == [text]
     assert len(mesh.read_inbox("ben")) == 1
+
+
+@pytest.mark.parametrize(("recipient", "unsealed_count"), [("ben", 1), ("ben", 8)])
+def test_call_of_the_next_boot_waits_for_no_message_to_an_unknown_walk_in(
+    start_mesh, recipient, unsealed_count
+):
+    mesh = start_mesh(["ana", "ben"], ["dee"])
+    mesh.apply_action("crash", ["ben"])
+    mesh.get_node("ana")._state._may_lack_walk_in = lambda now_us: True  # As just after a boot.
+    for _ in range(unsealed_count):
+        mesh.send_message("ana", "dee", "Where are you?")
+    mesh.advance(120)
+    mesh.apply_action("crash", ["ana"])
+    mesh.apply_action("start", ["ana"])
+    mesh.advance(30)
+    call = mesh.send_message("ana", recipient, "MAYDAY", urgent=True)
+    mesh.wait_until(lambda: mesh.get_message_state(call) is WriteState.ACKNOWLEDGED, 60)
+    mesh.apply_action("crash", ["ana"])
+    mesh.apply_action("start", ["ben"])
+    mesh.wait_until(lambda: mesh.read_inbox("ben"), 120)
+    assert read_texts(mesh, "ben") == ["MAYDAY"]
+    assert len(mesh.read_inbox("ben")) == 1
+
+
+@pytest.mark.parametrize("recipient", ["ben", "#all"])
+def test_unsealed_header_travels_past_direct_messages_to_others_and_only_once(ana, dee, recipient):
+    ana.synchronize_clocks(dee)
+    header = ana.send_message("dee", "unsealed")
+    for _ in range(20):
+        ana.send_message("cho", "for another reader")
+    ana.restart()
+    first, second = (ana.send_message(recipient, text) for text in "ab")
+    assert [ana.state.list_attachments(each) for each in (first, second)] == [(header,), ()]

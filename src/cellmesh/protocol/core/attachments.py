@@ -4,7 +4,7 @@ from cellmesh.protocol.core.recipients import FIRST_NAME_CODE, is_direct
 from cellmesh.protocol.core.records import END, FORK, LOSS, Cell, Message, Record
 from cellmesh.protocol.core.store import RecordStore
 
-MAX_PREDECESSOR_COUNT = 8  # Each attached header adds about 8 bytes to every send.
+MAX_UNSEALED_HEADER_COUNT = 8  # Each attached header adds about 8 bytes to every send.
 MAX_CANCELLATION_OFFSET_MS = 120_000  # A message is stamped only once its boot has a clock.
 
 
@@ -35,17 +35,20 @@ def _list_loss_notices(store: RecordStore, message: Message) -> list[Cell]:
 def _list_unsealed_headers(store: RecordStore, message: Message) -> list[Message]:
     """Return the predecessors that wait for a walk-in's key, oldest first. No node pushes those.
 
-    A channel's readers wait for each direct message since the last channel message.
+    A reader waits for each direct message to others since the last one to a channel or to itself,
+    which has brought the earlier headers.
     """
-    if message.body is None or is_direct(message.recipient):
+    if message.body is None:
         return []
     ring, headers = store.rings.get(message.owner, {}), list[Message]()
     link = next(iter(message.links), None)
-    for _ in range(MAX_PREDECESSOR_COUNT):
+    for _ in ring:  # The links of converted messages can form a cycle.
         if link not in ring or not is_direct((previous := ring[link]).recipient):
             break
         if previous.body is None and previous.recipient >= FIRST_NAME_CODE:
             headers.append(previous)
+        elif previous.recipient == message.recipient:
+            break
         skipped = (previous.session_id, previous.number - 1)
         link = skipped if previous.skip_count else next(iter(previous.links), None)
-    return headers[::-1]
+    return headers[:MAX_UNSEALED_HEADER_COUNT][::-1]
