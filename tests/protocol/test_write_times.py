@@ -60,6 +60,34 @@ def test_position_on_a_paused_mesh_clock_outranks_an_earlier_one(ana, ben, ridge
     assert {x.view_owner(ana).cells[POSITION].copy.value for x in (ana, ben)} == {later.value}
 
 
+@pytest.mark.parametrize(
+    "is_wiped", [False, pytest.param(True, marks=mark_open_bug(EarlierWriteStoredError))]
+)
+def test_later_position_wins_on_a_mesh_clock_that_leads_the_wall_clock(ana, ben, ridge, is_wiped):
+    """In both histories the owner boots with the lower stamp, and then hears the higher one."""
+    ridge.wall_clock_error_s = HOUR_S
+    ana.synchronize_clocks(ridge.restart())
+    paused_disk = ridge.take_snapshot()
+    first = ana.write_position(45.1)
+    disk = ana.take_snapshot()
+    ana.timeline.advance(600)
+    earlier, later = first, ana.write_position(45.2)
+    ben.receive_all(ana)
+    ana.timeline.advance(60)
+    if is_wiped:
+        ridge.wall_clock_error_s = None
+        ridge.boot(paused_disk)
+        ana.boot({}, is_clock_set=False)
+        ana.synchronize_clocks(ridge)
+        earlier, later = later, ana.write_position(45.1)
+        disk = ana.take_snapshot()
+    exchange_cells(ana.restart(disk), ben)
+    if (value := ben.view_owner(ana).cells[POSITION].copy.value) != later.value:
+        assert value == earlier.value
+        assert POSITION in ana.view_owner(ana).last_known
+        raise EarlierWriteStoredError
+
+
 @pytest.mark.parametrize("is_clock_corrected", [False, True])
 def test_restored_position_of_a_leading_wall_clock_yields_to_its_successor(
     ana, ben, is_clock_corrected
@@ -127,6 +155,46 @@ def test_restored_status_of_a_leading_wall_clock_yields_to_its_successor(
     ana.write_status("need help")
     ben.receive_all(ana)
     assert exchange_statuses(ana.restart(snapshot), ben) == {"need help"}
+
+
+@pytest.mark.parametrize("delay_s", [2, 14])
+@pytest.mark.parametrize("kind", [STATUS, EMERGENCY])
+def test_write_outranks_one_of_a_leading_mesh_clock_from_seconds_before(
+    ana, ben, cho, kind, delay_s
+):
+    def write_text(text):
+        if kind == STATUS:
+            return ana.write_status(text)
+        return ana.state.write_emergency(text, ana.now_us)
+
+    ben.wall_clock_error_s = HOUR_S
+    ana.synchronize_clocks(ben.restart())
+    write_text("earlier")
+    ben.receive_all(ana)
+    ana.timeline.advance(delay_s)
+    ana.boot({})
+    ana.synchronize_clocks(cho)
+    write_text("later")
+    exchange_cells(ana.restart(), ben)
+    assert all(x.view_owner(ana).cells[kind].copy.value.endswith("later") for x in (ana, ben))
+
+
+def test_restored_status_yields_to_the_successor_of_its_adopted_copy(ana, ben):
+    """The write time leads the stamp by 14 s, which no receipt holds."""
+    ana.wall_clock_error_s = 9
+    ana.boot({}, is_clock_set=False)
+    ana.synchronize_clocks(ben)
+    earlier = ana.write_status("earlier")
+    assert ana.state.list_attachments(earlier) == ()
+    snapshot = ana.take_snapshot()
+    ana.wall_clock_error_s = -HOUR_S
+    ana.boot({}, is_clock_set=False)
+    ben.merge_records(earlier)
+    ana.receive_all(ben)
+    ana.timeline.advance(60)
+    ana.write_status("later")
+    ben.receive_all(ana)
+    assert exchange_statuses(ana.restart(snapshot), ben) == {"later"}
 
 
 def test_status_on_correct_clocks_travels_without_a_receipt(ana, ben):
