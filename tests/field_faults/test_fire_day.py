@@ -1,5 +1,7 @@
 """Urgent messages, emergencies and confirmations through faults, judged from outside the nodes."""
 
+import contextlib
+
 import pytest
 
 from cellmesh.node.writes import EmergencyWrite, PositionWrite, StatusWrite
@@ -28,11 +30,18 @@ def list_missing(mesh, message_id):
     return [mesh.setup.scenario.nodes[address].name for address in view.missing]
 
 
-def send_unconfirmed_order(mesh, sender):
-    """Return the id of an acknowledged order, whose sender has ignored all confirmations so far."""
-    exchange = mesh.get_node(sender)._gossip.uplink.confirmations
+@contextlib.contextmanager
+def ignore_confirmations(mesh, node):
+    exchange = mesh.get_node(node)._gossip.uplink.confirmations
     with pytest.MonkeyPatch.context() as monkeypatch:
         monkeypatch.setattr(exchange, "receive_item", lambda *_: None)
+        yield
+        mesh.get_node(node)  # It handles the frames that it has received.
+
+
+def send_unconfirmed_order(mesh, sender):
+    """Return the id of an acknowledged order, whose sender has ignored all confirmations so far."""
+    with ignore_confirmations(mesh, sender):
         order = mesh.send_message(sender, "#all", "evacuate", confirm=True)
         mesh.wait_until(lambda: mesh.get_message_state(order) is WriteState.ACKNOWLEDGED, 60, 0.1)
     return order
@@ -208,7 +217,9 @@ def test_order_is_confirmed_across_a_partition(shape, tmp_path):
     sender = next(index for index, node in enumerate(nodes) if "#all" in node.channels)
     order = send_unconfirmed_order(mesh, sender)
     mesh.apply_action("partition", [sender])
-    mesh.advance(600)
+    with ignore_confirmations(mesh, sender):  # A turn that is in the air still arrives.
+        mesh.advance(2)
+    mesh.advance(598)
     assert len(list_missing(mesh, order)) > 5
     mesh.apply_action("heal")
     mesh.wait_until(lambda: mesh.get_message_state(order) is WriteState.DELIVERED, 300)

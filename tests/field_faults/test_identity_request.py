@@ -5,9 +5,14 @@ import pytest
 from cellmesh.protocol.core.gaps import IDENTITY_NUMBERS, MissingMessages
 from cellmesh.protocol.core.records import MEMBER
 from cellmesh.protocol.interface import WriteState
-from cellmesh.protocol.wire.frames import Filter
+from cellmesh.protocol.wire.frames import Filter, Fragment, Update
 from tests.support.frame_loss import drop_frames, list_cell_kinds
 from tests.support.inbox import read_texts
+
+
+def may_have_identity(frame, _):
+    contents = (item.content for item in frame.items if isinstance(item, Update))
+    return MEMBER in list_cell_kinds(frame) or Fragment in map(type, contents)
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
@@ -22,7 +27,7 @@ def test_reader_requests_the_identity_of_a_walk_in_sender(start_mesh, monkeypatc
 
     drop_frames(monkeypatch, has_filter)
     with monkeypatch.context() as patch:
-        drop_frames(patch, lambda frame, _: MEMBER in list_cell_kinds(frame), mesh.get_index("ben"))
+        drop_frames(patch, may_have_identity, mesh.get_index("ben"))
         mesh.apply_action("start", ["dee"])
         mesh.wait_until(lambda: mesh.get_owner("ridge", "dee"), 120)
         mesh.advance(120)

@@ -5,6 +5,7 @@ from itertools import combinations, pairwise
 import pytest
 
 from cellmesh.protocol.interface import OwnerState
+from cellmesh.protocol.sync.announcements import KeyAnnouncer
 from cellmesh.protocol.sync.key_answers import BURST_TURN_COUNT, LAPS_PER_TURN
 from cellmesh.protocol.wire.envelope import Header, open_frame, seal_frame
 from cellmesh.protocol.wire.key_query_codec import (
@@ -122,8 +123,9 @@ def start_mesh_without(start_mesh, name):
     return mesh
 
 
-def test_request_is_answered_with_the_revocation_in_the_reserved_time(start_mesh):
+def test_request_is_answered_with_the_revocation_in_the_reserved_time(start_mesh, monkeypatch):
     mesh = start_mesh_without(start_mesh, "cho")
+    monkeypatch.setattr(KeyAnnouncer, "claim_turn", lambda *_: False)  # Those are no replies.
     gossip, frames = mesh.get_node("ben")._gossip, mesh.capture_frames()
     for name in ("ridge", "ana", "ben"):
         inject_query(mesh, name, "cho", KeyQuery(mesh.get_index("ben"), True))

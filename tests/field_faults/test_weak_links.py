@@ -16,7 +16,7 @@ MAX_SAFE_AGE_US = 510_000_000  # With older evidence, a reader that is cut off r
 WEAK_PATH_LOSS_DB = 148.5  # A margin of 5 dB at 22 dBm.
 
 
-def start_mesh(tmp_path, radio_count, spare_count=0):
+def start_mesh(tmp_path, radio_count, spare_count=0, **settings):
     """Only the repeaters hear "weak". The spare members never start, and lengthen the cycle."""
     nodes = [
         Node(f"ridge-{index}", NodeKind.REPEATER, 45.02, -120 + index / 400, 15, 27, ())
@@ -35,7 +35,7 @@ def start_mesh(tmp_path, radio_count, spare_count=0):
     spares = tuple(range(weak + 1, len(nodes)))
     scenario = Scenario(
         "weak",
-        Settings(warmup_s=300, duration_s=4000),
+        Settings(**{"warmup_s": 300, "duration_s": 4000} | settings),
         tuple(nodes),
         events=(Event(0, Action.CRASH, spares),) if spares else (),
         links=tuple((index, weak, WEAK_PATH_LOSS_DB) for index in range(REPEATER_COUNT)),
@@ -49,16 +49,8 @@ def is_window(frame, grid):
     return grid.get_kind(frame.slot) is SlotKind.WINDOW
 
 
-def test_weak_owner_stays_alive_while_strong_radios_fill_the_windows(tmp_path, monkeypatch):
-    mesh = start_mesh(tmp_path, 40, 100)
-    weak, windows = mesh.get_index("weak"), set()
-
-    def record_window(frame, grid):
-        if is_window(frame, grid) and Rows in map(type, frame.items):
-            windows.add((frame.origin.sender, grid.count_slots(SlotKind.WINDOW, frame.slot)))
-
-    drop_frames(monkeypatch, record_window)
-    # No repeater takes their frames, so each uses as many windows as an unheard owner may.
+def drop_all_but_weak_windows(monkeypatch, weak):
+    """No repeater takes the others' frames, so each uses all the windows that an owner may."""
     for repeater in range(REPEATER_COUNT):
         drop_frames(
             monkeypatch,
@@ -68,6 +60,18 @@ def test_weak_owner_stays_alive_while_strong_radios_fill_the_windows(tmp_path, m
             ),
             repeater,
         )
+
+
+def test_weak_owner_stays_alive_while_strong_radios_fill_the_windows(tmp_path, monkeypatch):
+    mesh = start_mesh(tmp_path, 40, 100)
+    weak, windows = mesh.get_index("weak"), set()
+
+    def record_window(frame, grid):
+        if is_window(frame, grid) and Rows in map(type, frame.items):
+            windows.add((frame.origin.sender, grid.count_slots(SlotKind.WINDOW, frame.slot)))
+
+    drop_frames(monkeypatch, record_window)
+    drop_all_but_weak_windows(monkeypatch, weak)
     for _ in range(30):
         mesh.advance(30)
         assert mesh.get_owner("ridge-0", "weak").last_heard_age_us < MAX_SAFE_AGE_US

@@ -12,12 +12,12 @@ from cellmesh.scenario.model import Link, Node, NodeKind, RadioConfig, Scenario,
 from cellmesh.simulation.setup import RunSetup
 from cellmesh.simulation.stepping import Simulation
 from tests.support.inbox import read_texts
-from tests.support.open_bugs import measure_wait_s
+from tests.support.open_bugs import finish_without_violation, measure_wait_s
 
 RADIO_COUNT = 4
 
 
-def start_line(seed, duration_s=1500, radio_count=RADIO_COUNT):
+def start_line(seed, duration_s=1500, radio_count=RADIO_COUNT, output_directory=None):
     nodes = tuple(
         Node(f"radio-{index}", NodeKind.HANDHELD, 45, -120 + index / 100, 1.5, 22, ("#all",))
         for index in range(radio_count)
@@ -27,7 +27,7 @@ def start_line(seed, duration_s=1500, radio_count=RADIO_COUNT):
         for first, second in combinations(range(radio_count), 2)
     )
     settings = Settings(seed=seed, duration_s=duration_s, radio=RadioConfig(max_duty_cycle=0.01))
-    mesh = Simulation(RunSetup(Scenario("line", settings, nodes, links=links)))
+    mesh = Simulation(RunSetup(Scenario("line", settings, nodes, links=links)), output_directory)
     mesh.advance(1200)
     return mesh
 
@@ -61,7 +61,7 @@ def test_position_crosses_five_limited_hops_within_20_minutes_of_a_cold_start(se
     assert CellKind.POSITION in view.cells.keys() | view.last_known.keys()
 
 
-def iterate_message_delays_s(seed):
+def iterate_message_delays_s(seed, output_directory=None):
     """Five times, a radio beside one repeater raises a call and 15 s later an urgent message."""
     nodes = tuple(
         Node(name, kind, 45, -120 + index / 100, 1.5, 22, ("#all",))
@@ -74,13 +74,15 @@ def iterate_message_delays_s(seed):
         for first, second in combinations(range(len(nodes)), 2)
     )
     settings = Settings(seed=seed, duration_s=4000, radio=RadioConfig(max_duty_cycle=0.01))
-    mesh = Simulation(RunSetup(Scenario("star", settings, nodes, links=links)))
+    mesh = Simulation(RunSetup(Scenario("star", settings, nodes, links=links)), output_directory)
     for index in range(5):
         mesh.advance_to((300 + 555 * index) * 1_000_000)
         mesh.write_cell("ana", EmergencyWrite(f"crew {index} is cut off below the east ridge"))
         mesh.advance(15)
         mesh.send_message("ana", "desk", text := f"mayday {index}", urgent=True)
         yield measure_wait_s(mesh, lambda text=text: text in read_texts(mesh, "desk"), 500)
+    if output_directory is not None:
+        finish_without_violation(mesh)
 
 
 def test_call_leaves_airtime_for_the_next_urgent_message():

@@ -1,5 +1,7 @@
 """A shutdown notice reaches every reader in 120 s beside other stops, backlogs and lost frames."""
 
+import math
+
 import pytest
 
 from cellmesh.node.writes import StatusWrite
@@ -170,9 +172,16 @@ def test_holders_that_hear_nothing_send_few_frames(mesh, sent_bodies, monkeypatc
     assert not any(map(is_call_frame, sent_bodies))
 
 
-def test_notice_that_a_repeater_has_echoed_takes_no_turn_slot(mesh, sent_bodies):
+def test_notice_that_a_repeater_has_echoed_takes_no_turn_slot(mesh, sent_bodies, monkeypatch):
+    """Only the repeater itself repeats it in those, until it hears another relay's echo."""
     mesh.advance(120)  # A radio that has resigned counts as a relay for a neighbour timeout.
-    owner = list_non_relays(mesh)[0]
+    owner, echo_times_us = list_non_relays(mesh)[0], [math.inf]
+
+    def record_echo(frame, _):
+        if frame.origin.is_turn and frame.origin.sender != owner and list_ended_owners(frame):
+            echo_times_us.append(frame.origin.time_us)
+
+    drop_frames(monkeypatch, record_echo, RIDGE)
     mesh.apply_action("shutdown", [owner])
     mesh.wait_until(
         lambda: any(x.origin.sender == RIDGE and list_ended_owners(x) for x in sent_bodies), 30, 0.2
@@ -180,7 +189,9 @@ def test_notice_that_a_repeater_has_echoed_takes_no_turn_slot(mesh, sent_bodies)
     mesh.advance(2)
     sent_bodies.clear()
     mesh.advance(120)
-    assert not any(map(is_call_frame, sent_bodies))
+    origins = [each.origin for each in sent_bodies if is_call_frame(each)]
+    assert all(each.sender == RIDGE and each.time_us < min(echo_times_us) for each in origins)
+    assert len(origins) <= MAX_FRAME_COUNT
 
 
 @pytest.mark.parametrize("delay_s", [0, 7, 14, 21, 28, 35])

@@ -175,10 +175,16 @@ def test_restored_write_without_a_clock_or_contact_yields_to_its_successor(
         restart_nodes(mesh, ["ana"], "restore")
         mesh.advance(isolation_s)
         mesh.apply_action("heal")
-        mesh.advance(240)
+        shown_values = set()
+        for _ in range(480):
+            mesh.advance(0.5)
+            if copy := mesh.read_cell("ben", "ana", expected.kind):
+                shown_values.add(copy.value)
         assert read_values(mesh, expected.kind, ("ana", "ridge", "cho")) == {expected.value}
-        view = mesh.get_owner("ben", "ana")  # A wiped reader withholds a text that is a guess.
+        view = mesh.get_owner("ben", "ana")
+        # A wiped reader withholds a text that is a guess, unless it has shown the restored one.
         is_withheld = expected.kind == CellKind.STATUS and not isolation_s
+        is_withheld &= STATUSES[0].text not in shown_values
         cells = view.last_known if is_withheld else view.cells
         assert cells[expected.kind].copy.value == expected.value
     assert mesh.finish().violations == []
