@@ -120,6 +120,7 @@ class UserAlerts(Struct, frozen=True, tag="user_alerts"):
 
     uid: str
     alert_keys: frozenset[str]
+    sends_receipts: bool = False  # Its client has confirmed a chat, so only that proves an alert.
 
     @property
     def key(self) -> str:

@@ -25,7 +25,6 @@ from cellmesh.gateways.bridge.items import (
     Outage,
     Radio,
     Request,
-    UserAlerts,
 )
 from cellmesh.gateways.bridge.outage_log import OutageLog
 from cellmesh.gateways.tak.connection import WINDOW_SIZE, TakConnection, open_connection
@@ -83,7 +82,6 @@ class TakSession:
         self._refresh_time_s = -math.inf
         self._min_refresh_time_s = -math.inf  # Of one for a new user.
         self._written_keys: set[str] = set()  # Of the alerts and entries that await confirmation.
-        self._unconfirmed_user_records: list[UserAlerts] = []
         self._call_check_time_s = math.inf  # It is finite while a batch is being sent.
 
     async def run(self, outage_log: OutageLog) -> None:
@@ -174,8 +172,10 @@ class TakSession:
         self._call_check_time_s = time.monotonic() + CALL_CHECK_INTERVAL_S
         end_index = max(WINDOW_SIZE, sum(isinstance(item, Alert) for item in due_items))
         events = first_events + self._encode_items(due_items[:end_index], status)
+        alerts = [item for item in items if isinstance(item, Alert)]  # The first pong covers them.
         for start_index in range(end_index, len(due_items), WINDOW_SIZE):
-            self._connection.write_events(events, ping)
+            self._connection.write_events(events, ping, partial(self._feed.record_shown, alerts))
+            alerts = []
             await self._connection.wait_for_pongs(MAX_WINDOW_COUNT - 1)
             events = self._encode_items(due_items[start_index : start_index + WINDOW_SIZE], status)
         await self._connection.send_events(events, ping, handle_pong)
@@ -197,16 +197,9 @@ class TakSession:
                 self._connection.write_events(events, ping, partial(self._feed.record_shown, items))
 
     def _write_missed_alerts(self) -> None:
-        if self._unconfirmed_user_records:  # `take_events` would repeat their alerts.
-            return
-        events, self._unconfirmed_user_records = self._missed_alerts.take_events()
-
-        def handle_pong() -> None:
-            while self._unconfirmed_user_records:
-                self._feed.set_record(self._unconfirmed_user_records.pop())
-
-        if self._unconfirmed_user_records:
-            self._connection.write_events(events, self._encoder.encode_ping(), handle_pong)
+        if events := self._missed_alerts.take_events():
+            ping = self._encoder.encode_ping()
+            self._connection.write_events(events, ping, self._missed_alerts.confirm_events)
 
     def _select_items(self, items: list[Item]) -> list[Item]:
         """Return those that the server needs, and before them what a user may have missed."""

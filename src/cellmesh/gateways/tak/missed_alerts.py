@@ -1,9 +1,13 @@
-"""Sends each call for help to each user once more, when a report proves the user's connection.
+"""Sends each call for help to each user again, when a report suggests the user's connection.
 
 A replay has only the last state of a call, which is no alert once the call has ended.
-An alert has no receipt, but a direct chat has. So one follows each new alert, and a user whose
-client confirms it does not get that alert again.
+An alert has no receipt, but a direct chat has. So one follows each alert. A user whose client has
+ever confirmed one gets the alert after each report until it confirms. Any other gets one repeat.
 """
+
+import time
+
+from msgspec.structs import replace
 
 from cellmesh.gateways.bridge.feed import Feed
 from cellmesh.gateways.bridge.items import Alert, NodeStatus, UserAlerts
@@ -17,62 +21,82 @@ class MissedAlerts:
     def __init__(self, feed: Feed, encoder: EventEncoder) -> None:
         self._feed = feed
         self._encoder = encoder
-        self._callsigns: dict[str, str | None] = {}  # By UID. None for a report that was stored.
+        # By the UID of each user who has reported: the keys of the alerts that preceded the report.
+        self._reported_keys: dict[str, set[str]] = {}
+        self._unconfirmed_keys: dict[str, set[str]] = {}  # By UID, until `confirm_events`.
         self._known_callsigns: dict[str, str] = {}  # By UID, of all users who have reported.
         # By UID, and by the chat's message ID: the key of the alert that its receipt proves.
         self._awaited_receipts: dict[str, dict[str, str]] = {}
 
     def encode_receipt_requests(self, alert: Alert) -> bytes:
         """Send the result just after the first broadcast of `alert`."""
-        events = []
-        for uid, callsign in self._known_callsigns.items():
-            key = f"{alert.key}/{uid}"
-            message_id = self._encoder.compute_message_id(key)
-            self._awaited_receipts.setdefault(uid, {})[message_id] = alert.key
-            events.append(self._encoder.encode_call_chat(key, alert, (uid, callsign)))
-        return b"".join(events)
+        return b"".join(self._encode_receipt_request(alert, uid) for uid in self._known_callsigns)
 
     def record_receipt(self, message_id: str) -> None:
         for uid, alert_keys in self._awaited_receipts.items():
             if (key := alert_keys.pop(message_id, None)) and (record := self._get_record(uid)):
-                self._feed.set_record(UserAlerts(uid, record.alert_keys | {key}))
+                self._add_keys(replace(record, sends_receipts=True), {key})
 
     def record_report(self, uid: str, callsign: str, is_live: bool) -> bool:
-        """Return whether `take_events` has work for it."""
+        """Return whether `take_events` has work for it.
+
+        A report that precedes an alert's pong may be from long before that alert.
+        """
+        keys = set()
         if uid and callsign:
             self._known_callsigns[uid] = callsign
-        record = self._get_record(uid)
-        if record and (not is_live or record.alert_keys >= self._get_alerts().keys()):
+            if is_live:
+                keys = {x.key for x in self._feed.list_items(Alert) if self._feed.is_shown(x)}
+        keys -= self._unconfirmed_keys.get(uid, set())
+        if (record := self._get_record(uid)) and keys <= record.alert_keys:
             return False
-        self._callsigns[uid] = callsign if is_live else None
+        self._reported_keys.setdefault(uid, set()).update(keys)
         return True
 
-    def take_events(self) -> tuple[list[bytes], list[UserAlerts]]:
-        """Return the events, and the records to store once the server has confirmed them."""
-        if not self._feed.list_items(NodeStatus):  # The earlier calls have yet to be read.
-            return [], []
-        callsigns, self._callsigns = self._callsigns, {}
-        alerts = self._get_alerts() if callsigns else {}
-        last_keys = {alert.address: key for key, alert in alerts.items()}
-        events, records = [], []
-        for uid, callsign in callsigns.items():
-            record = self._get_record(uid)
-            if record is None:
-                record = UserAlerts(uid, frozenset(k for k, v in alerts.items() if not v.is_set))
-                self._feed.set_record(record)
-            if callsign:
-                events += [
-                    self._encoder.encode_missed_alert(
-                        alert, callsign, key != last_keys[alert.address]
+    def take_events(self) -> list[bytes]:
+        """Call `confirm_events` once the server has them. Until then, there are no others."""
+        if self._unconfirmed_keys or not self._feed.list_items(NodeStatus):
+            return []  # Without a status, the earlier calls have yet to be read.
+        reported_keys, self._reported_keys = self._reported_keys, {}
+        alerts = sort_calls(self._feed.list_items(Alert)) if reported_keys else []
+        last_keys = {alert.address: alert.key for alert in alerts}
+        events = []
+        for uid, keys in reported_keys.items():
+            record = self._get_record(uid) or self._create_record(uid, alerts)
+            self._add_keys(record, {alert.key for alert in alerts if alert.is_dismissed} & keys)
+            for alert in alerts:
+                if alert.key in keys and not (alert.key in record.alert_keys or alert.is_dismissed):
+                    callsign, last_key = self._known_callsigns[uid], last_keys[alert.address]
+                    # A client keeps one chat for each ID, and need not confirm it twice.
+                    suffix = f"/{time.time()}" if record.sends_receipts else ""
+                    events.append(
+                        self._encoder.encode_missed_alert(alert, callsign, alert.key != last_key)
+                        + self._encode_receipt_request(alert, uid, suffix)
                     )
-                    for key, alert in alerts.items()
-                    if key not in record.alert_keys and not alert.is_dismissed
-                ]
-                records.append(UserAlerts(uid, frozenset(alerts)))
-        return events, records
+                    self._unconfirmed_keys.setdefault(uid, set()).add(alert.key)
+        return events
+
+    def confirm_events(self) -> None:
+        keys_by_uid, self._unconfirmed_keys = self._unconfirmed_keys, {}
+        for uid, keys in keys_by_uid.items():
+            if (record := self._get_record(uid)) and not record.sends_receipts:
+                self._add_keys(record, keys)
+
+    def _encode_receipt_request(self, alert: Alert, uid: str, key_suffix: str = "") -> bytes:
+        key = f"{alert.key}/{uid}{key_suffix}"
+        message_id = self._encoder.compute_message_id(key)
+        self._awaited_receipts.setdefault(uid, {})[message_id] = alert.key
+        return self._encoder.encode_call_chat(key, alert, (uid, self._known_callsigns[uid]))
+
+    def _create_record(self, uid: str, alerts: list[Alert]) -> UserAlerts:
+        """For a new user, a call that has ended is history, unless it has yet to be sent."""
+        history = (x for x in alerts if not x.is_set and (x.is_converted or self._feed.is_shown(x)))
+        return UserAlerts(uid, frozenset(alert.key for alert in history))
+
+    def _add_keys(self, record: UserAlerts, keys: set[str]) -> None:
+        """Store `record`, without the keys of evicted alerts."""
+        all_keys = frozenset(x for x in record.alert_keys | keys if self._feed.get_item(Alert, x))
+        self._feed.set_record(replace(record, alert_keys=all_keys))
 
     def _get_record(self, uid: str) -> UserAlerts | None:
         return self._feed.get_item(UserAlerts, UserAlerts(uid, frozenset()).key)
-
-    def _get_alerts(self) -> dict[str, Alert]:
-        return {each.key: each for each in sort_calls(self._feed.list_items(Alert))}
