@@ -24,3 +24,4 @@ Bulletins now take a round's report slots where those are as long as a turn, whi
 
 A later redraw failed the test again. No repeater captured the first fragment in six attempts, and by then the sender's pacing allowed one in 30 s. One relay needs all parts, so a rotation of n fragments
 now counts as 1/n of a frame. On 24 random streams of that workload, nine in ten radios had the polygon after a mean of 62 s instead of 69, and after at most 130 instead of 150. **One stream of 24 still misses 120 s,** as before.
+On 12 valleys it takes 25 to 65 s, and 195 s in one: `test_longest_polygon_crosses_any_valley_within_two_minutes_of_a_storm` is expected to fail.

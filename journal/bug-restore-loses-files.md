@@ -1,7 +1,7 @@
 # A backup or restore lost data, or failed on valid input
 
 - **Found by:** model testers.
-- **Tests:** `tests/live/test_restored_roster.py`.
+- **Tests:** `tests/live/test_restored_roster.py`, and with a real log of 2.2 GB the slow `tests/live/test_large_backup.py`.
 
 | Symptom | Cause | Fix |
 |---|---|---|

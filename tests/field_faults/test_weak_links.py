@@ -1,8 +1,11 @@
 """Among many repeaters, a weak link gives no gone report, in either direction."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from cellmesh.protocol.access.slots import SlotKind
+from cellmesh.protocol.access.weak_windows import WeakWindows
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.sync.framing import Framer
 from cellmesh.protocol.wire.frames import LivenessSet, Rows
@@ -49,6 +52,17 @@ def is_window(frame, grid):
     return grid.get_kind(frame.slot) is SlotKind.WINDOW
 
 
+@pytest.mark.parametrize(
+    ("margin_db", "is_expiring", "expected"),
+    [(5, True, {0}), (5, False, {0, 1, 2, 3}), (20, True, {1, 2, 3}), (20, False, {1, 2, 3})],
+)
+def test_one_window_in_four_is_kept_for_weak_radios(margin_db, is_expiring, expected):
+    grid = SimpleNamespace(lane_count=4, are_turns_limited=False, count_slots=lambda _, slot: slot)
+    weak_windows = WeakWindows(grid)
+    weak_windows.update_class(margin_db)
+    assert {x for x in range(4) if weak_windows.allows_control_frame(x, is_expiring)} == expected
+
+
 def drop_all_but_weak_windows(monkeypatch, weak):
     """No repeater takes the others' frames, so each uses all the windows that an owner may."""
     for repeater in range(REPEATER_COUNT):
@@ -70,12 +84,23 @@ def test_weak_owner_stays_alive_while_strong_radios_fill_the_windows(tmp_path, m
         if is_window(frame, grid) and Rows in map(type, frame.items):
             windows.add((frame.origin.sender, grid.count_slots(SlotKind.WINDOW, frame.slot)))
 
+    weak_windows, expiring_slots = mesh.get_node(weak)._gossip._weak_windows, set()
+    allows_control_frame = weak_windows.allows_control_frame
+
+    def record_expiring_slot(slot, is_expiring):
+        expiring_slots.update([slot] * is_expiring)
+        return allows_control_frame(slot, is_expiring)
+
+    monkeypatch.setattr(weak_windows, "allows_control_frame", record_expiring_slot)
     drop_frames(monkeypatch, record_window)
     drop_all_but_weak_windows(monkeypatch, weak)
     for _ in range(30):
         mesh.advance(30)
         assert mesh.get_owner("ridge-0", "weak").last_heard_age_us < MAX_SAFE_AGE_US
-    assert {number % 4 for sender, number in windows if sender == weak} == {0}
+    grid = mesh.get_node(weak)._gossip.grid
+    numbers = {number for sender, number in windows if sender == weak}
+    expiring_numbers = {grid.count_slots(SlotKind.WINDOW, each) for each in expiring_slots}
+    assert numbers and all(each % 4 == 0 for each in numbers & expiring_numbers)
     # An unheard radio assumes interference, so the weakest of the others may use those too.
     assert sum(number % 4 == 0 for _, number in windows) < len(windows) / 10
     assert len(windows) > 100
