@@ -26,10 +26,12 @@ class Custody:
         if self._context.is_repeater or not isinstance(record, Message) or record.body is None:
             return
         session = record.key[:2]
-        self._ids[session] = max(record.key, self._ids.pop(session, record.key))
+        previous_key = self._ids.pop(session, None)
+        self._ids[session] = max(record.key, previous_key or record.key)
         if len(self._ids) > MAX_SESSION_COUNT:
             del self._ids[next(iter(self._ids))]
-        self._store_ids()
+        if self._ids[session] != previous_key:  # Synced before the frame that acknowledges it.
+            self._context.require_record(CUSTODY_KEY, list(self._ids.values()))
 
     def note_echo(self, record: Record, relay: int) -> None:
         if relay != record.owner and self._ids.get(record.key[:2]) == record.key:

@@ -353,7 +353,8 @@ class Gossip:
             self._update_peers(relay, now_us)
             for record in (*state.unacknowledged.values(), *self.notices.list_ends(now_us)):
                 relay.push_record(record, now_us)
-            for record in self._offers.list_records():
+            for record in self._offers.list_records():  # Its echo acknowledges each to its sender.
+                repair.custody.add_record(record)
                 relay.offer_record(record, 1, now_us)
             self._offers.clear_records()
         if self.relay is not None:

@@ -176,8 +176,6 @@ class Repair:
         """A relay wants every message, because it passes them on."""
         is_new_relay, self.is_relay = is_relay and not self.is_relay, is_relay
         self.index.needs_proof = self.absences.is_dense and not is_relay
-        for record in self._offers.list_records() if is_new_relay else ():
-            self.custody.add_record(record)
         for sender in self._state.store.rings if is_new_relay else ():
             if self._state.list_missing_messages(sender, True):
                 self._requests_due_us.setdefault(sender, (now_us, self._grid.turn_interval_us))
