@@ -1,9 +1,16 @@
-"""A neighbour that misses its answers requests them again, which must not starve other answers."""
+"""No backlog, and no neighbour that keeps missing its answers, starves another request."""
 
 import pytest
 
+from cellmesh.protocol.core.gaps import MissingMessages
 from cellmesh.protocol.sync.queue import MAX_SHORT_QUEUE_COUNT
-from tests.protocol.test_small_mesh_backlog import build_turn, create_relay, list_records
+from cellmesh.protocol.sync.repair import Reception, Repair
+from tests.protocol.test_small_mesh_backlog import (
+    build_turn,
+    create_relay,
+    create_window,
+    list_records,
+)
 
 TEXT = "zq7 xj9 " * 3  # A turn has room for a few such messages, and none needs fragments.
 MAX_TURN_COUNT = 30
@@ -34,3 +41,22 @@ def test_renewed_requests_starve_no_other_sender(ana, ben, ridge, message_count)
     answers = list_answers(ridge, renewed, requested_once)
     assert [each for each in answers if each.owner == ben.address] == requested_once
     assert renewed[0] in answers[-6:]
+
+
+def test_radio_first_offers_the_lowest_message_of_each_request(ana, ben, cho, ridge):
+    """Each gap timeout would otherwise expire behind the offers for the relay's filters."""
+    lacked, requested = send_messages(ben, 6), send_messages(cho, 3)
+    ana.merge_records(*lacked, *requested)
+    offers, window = create_window(ana)
+    repair = Repair(
+        ana.context, ana.grid, ana.state, offers, lambda x, _, now_us: offers.note_lack(x, now_us)
+    )
+    reception = Reception(ridge.create_body(now_us=ridge.now_us).origin, 1, 1)
+    for message in lacked:
+        offers.note_lack(message, ana.now_us)
+    for sender, numbers in ((cho, (2, 3)), (ben, (5,)), (cho, (2, 3))):
+        request = MissingMessages(sender.address, numbers, None)
+        repair.receive_request(request, reception, ana.now_us)
+    ana.timeline.advance(60)
+    window.add_records(body := ana.create_body(now_us=ana.now_us), ana.now_us)
+    assert list_records(body.items)[:2] == [requested[1], lacked[4]]

@@ -30,6 +30,7 @@ class Offers:
         self._grid = grid
         self._records: dict[Key, tuple[Record, int]] = {}  # With the time from which each is due.
         self._lacked_us: dict[Key, int] = {}  # Since when no relay has been heard with each.
+        self._awaited_keys: list[Key] = []  # Of the offers that a relay has requested by number.
         self._delay_us = 0  # One draw for all present offers, so that one holder sends them all.
         self._renewed_us = 0
         self.due_us = NEVER_US  # Of the first.
@@ -62,6 +63,12 @@ class Offers:
         """Offer `record` at once, and before the others. Few other radios can hold it."""
         self._add_record(record, None, now_us)
         self._records = {record.key: self._records[record.key]} | self._records
+
+    def prefer_record(self, key: Key) -> None:
+        """Put an offer behind only those preferred earlier. A gap timeout may be running for it."""
+        keys = dict.fromkeys((*self._awaited_keys, key))
+        awaited = {each: self._records[each] for each in keys if each in self._records}
+        self._awaited_keys, self._records = list(awaited), awaited | self._records
 
     def note_presence(self, record: Record) -> None:
         """Take a relay's filter, which probably has `record`."""

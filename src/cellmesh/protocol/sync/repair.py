@@ -269,7 +269,7 @@ class Repair:
         member = None if is_relay else state.directory.get_member(origin.sender)
         ring = state.store.rings.get(item.sender, {})
         lacked_numbers = set(item.numbers)
-        for message in item.select_messages(ring):
+        for message in (messages := item.select_messages(ring)):
             needs_body = self._needs_body(member, message)
             needs_body &= not origin.is_turn or self.is_answer_needed(origin, message, now_us)
             self._offer_record(
@@ -279,6 +279,8 @@ class Repair:
                 self.handover.note_lack(message, origin.sender, now_us)
             if message.body is not None or not needs_body:
                 lacked_numbers.discard(message.number)
+        if lowest := next((each for each in messages if each.body is not None), None):
+            self._offers.prefer_record(lowest.key)
         if lacked_numbers and ring and (self.is_relay or item.sender == self._context.address):
             newest = max(ring.values(), key=lambda each: each.rank)
             missing = newest._replace(number=max(lacked_numbers), body=None)
