@@ -176,8 +176,6 @@ class Repair:
         """A relay wants every message, because it passes them on."""
         is_new_relay, self.is_relay = is_relay and not self.is_relay, is_relay
         self.index.needs_proof = self.absences.is_dense and not is_relay
-        for record in self._offers.list_records() if is_new_relay else ():
-            self.custody.add_record(record)
         for sender in self._state.store.rings if is_new_relay else ():
             if self._state.list_missing_messages(sender, True):
                 self._requests_due_us.setdefault(sender, (now_us, self._grid.turn_interval_us))
@@ -271,7 +269,7 @@ class Repair:
         member = None if is_relay else state.directory.get_member(origin.sender)
         ring = state.store.rings.get(item.sender, {})
         lacked_numbers = set(item.numbers)
-        for message in item.select_messages(ring):
+        for message in (messages := item.select_messages(ring)):
             needs_body = self._needs_body(member, message)
             needs_body &= not origin.is_turn or self.is_answer_needed(origin, message, now_us)
             self._offer_record(
@@ -281,6 +279,8 @@ class Repair:
                 self.handover.note_lack(message, origin.sender, now_us)
             if message.body is not None or not needs_body:
                 lacked_numbers.discard(message.number)
+        if lowest := next((each for each in messages if each.body is not None), None):
+            self._offers.prefer_record(lowest.key)
         if lacked_numbers and ring and (self.is_relay or item.sender == self._context.address):
             newest = max(ring.values(), key=lambda each: each.rank)
             missing = newest._replace(number=max(lacked_numbers), body=None)
