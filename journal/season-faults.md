@@ -28,4 +28,4 @@ instead of the missing report. The edit now keeps the record and ignores it.
 The search finds all 31, in `tiny` seeds: 12 in the first seed, 18 more within 63, and an acknowledgement on a header's echo only at seed 175, with `--fire-day`.
 The mesh clock that is forgotten at a restart, which it had never found, takes 29 seeds with `--season`. An end that stays in force is now a wrong answer.
 
-At `d88976e8` it still finds all 31, in 9 minutes on four cores: 11 in the first seed, 19 more within 63, and the header's echo at seed 149.
+At `d88976e8` it still finds all 31, in 9 minutes on four cores: 12 in the first seed, 18 more within 63, and the header's echo at seed 149.
