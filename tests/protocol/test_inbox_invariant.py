@@ -186,3 +186,22 @@ def test_message_is_late_after_a_retained_one_that_the_store_has_released(ana, c
     assert cho.deliver_records(ana.send_message("#crew", "blocked")) == []
     assert cho.state.store.get_record(retained.key) is None
     assert cho.deliver_records(earlier) == ["a (late)"]
+
+
+@pytest.mark.parametrize("is_found", [False, True])
+def test_gap_from_number_zero_lets_no_message_of_another_disk_skip_its_predecessor(
+    ana, ben, ridge, is_found
+):
+    ana.send_message("cho", "common")
+    snapshot = ana.take_snapshot()
+    ana.restart()
+    lost = [ana.send_message("#all", f"lost {number}") for number in (2, 3, 4)]
+    ana.restart(snapshot)
+    ben.merge_records([ana.send_message("#all", f"new {number}") for number in (2, 3, 4)][-1])
+    assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S) == ["gap 0-3", "new 4"]
+    entries = ben.deliver_records(*lost[1:])
+    assert entries == ["lost 3 (late)", "reset"]
+    assert 2 in ben.state.list_missing_messages(ana.address, False)[0].numbers
+    entries = ben.deliver_records(*lost[:is_found]) + ben.wait_with_relay(ridge, GAP_TIMEOUT_S)
+    first_entries = ["lost 2 (late)", "gap 0-1"] if is_found else ["gap 0-2"]
+    assert entries == [*first_entries, "lost 4 (order unknown)"]

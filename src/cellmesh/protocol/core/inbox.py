@@ -304,7 +304,24 @@ class Inbox:
         self._context.require_record(f"{CURSOR_KEY_PREFIX}{sender}", self._cursors[sender])
 
     def _is_in_gap(self, cursor: Cursor, message: Message) -> bool:
-        return any(gap.includes_message(message) for gap in cursor.gaps)
+        return any(
+            gap.includes_message(message) and not self._is_beside_gap(gap, message)
+            for gap in cursor.gaps
+        )
+
+    def _is_beside_gap(self, gap: Gap, message: Message) -> bool:
+        """Return whether the session of `message` reaches the gap's last number.
+
+        It is then of another disk, and no notice stands for what it links to.
+        """
+        return (
+            message.session_id != gap.session_id
+            and min(message.stamp, gap.max_stamp) >= 0
+            and any(
+                session_id == message.session_id and number >= gap.last_number
+                for session_id, number in self._store.rings.get(message.owner, ())
+            )
+        )
 
     def _has_passed(self, cursor: Cursor, message: Message) -> bool:
         passed_number = cursor.passed_numbers.get(message.session_id, 0)
@@ -544,7 +561,11 @@ class Inbox:
             for each in self._store.list_messages(sender)
             if self.is_addressed(each)
             and each.key not in self._delivered_ids
-            and (each.link not in ring or self._has_passed(cursor, each))
+            and (
+                each.link not in ring
+                or self._has_passed(cursor, each)
+                or any(gap.includes_message(each) for gap in cursor.gaps)
+            )
         ]
         for message in sorted(due_messages, key=_get_rank):
             if (text := self._open_text(message)) is not None:

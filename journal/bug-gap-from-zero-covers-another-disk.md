@@ -1,0 +1,13 @@
+# A gap notice from number 0 let another disk's message be skipped
+
+- **Found by:** the random search of one reader's inputs (`tests/protocol/test_inbox_search.py`, seed 405).
+- **Symptom:** A sender was restored, and both disks had used the numbers 2 to 4. The reader gave up on "0 to 3" of the new disk. It then got 3 and 4 of the lost one, and neither asked for its number 2 nor gave a notice for it.
+- **Cause:** A notice from 0 stands for the earlier sessions of the chain, whose ids the reader does not know. So it took each lower number with a lower stamp as passed, also that of another disk.
+- **Fix:** An earlier session of one disk ends below the gap's last number. A session that reaches it is of another disk, and the gap passes none of its messages. Those in the gap's range are still delivered at once, marked late.
+- **Cost:** that disk's later messages wait for its missing ones, as any others do. No frame changes without a rollback.
+- **Test:** `test_gap_from_number_zero_lets_no_message_of_another_disk_skip_its_predecessor`.
+
+| Option | Why not |
+|---|---|
+| Make the gap exact once a fork shows | The true earlier sessions would get a second notice, after another timeout |
+| Ignore the gap only for links within a session | The linked message would count as passed and as awaited, which needs a second timeout |
