@@ -17,3 +17,18 @@
 - **Fix:** every message carries the unsealed headers that its readers wait for: those behind any number of direct messages to others, back to the last message to a channel or to its own recipient.
 - **Cost:** about 8 bytes for each such header, in one message to each recipient. Other frames are unchanged.
 - **Tests:** `test_call_of_the_next_boot_waits_for_no_message_to_an_unknown_walk_in`, `test_unsealed_header_travels_past_direct_messages_to_others_and_only_once`.
+
+## Open: more than 8 in a row
+
+The ninth header does not travel. If the sender dies after the acknowledgement, its readers show the call after about 270 s, behind a needless gap notice (the same test, with 9).
+We tried to push the excess headers like pending messages, with one repeater and a reader that returns after the sender's death. The call follows 2 minutes after the last of 30 unsealed messages, or of 100:
+
+| Headers beyond 8 | Acknowledged, 30 | Shown, 30 | Shown, 100 | Acknowledged at a duty cycle of 0.01, 100 |
+|---|---|---|---|---|
+| Not sent, as now | 9 s | 268 s | 268 s | 11 s |
+| Pushed before the messages | 9 s | 35 s | 267 s | 491 s |
+| Pushed while no message is pending | 9 s | 35 s | 267 s | 11 s |
+
+The last helps, but a header took a window of about 4 s, and each boot would send all again. For a walk-in that never appears, that is up to 120 frames a boot, and a limited radio's whole airtime. We left it out.
+Attaching all would make the call a fragmented record of about 20 bytes for each header, so it might not leave before its sender dies.
+Even 8 headers delay the acknowledgement of a direct call just after a boot at a duty cycle of 0.01, from 26 to 81 s, as they do a channel's.

@@ -3,7 +3,8 @@
 - **Found by:** the random search of one reader's inputs (`tests/protocol/test_inbox_search.py`, seed 405).
 - **Symptom:** A sender was restored, and both disks had used the numbers 2 to 4. The reader gave up on "0 to 3" of the new disk. It then got 3 and 4 of the lost one, and neither asked for its number 2 nor gave a notice for it.
 - **Cause:** A notice from 0 stands for the earlier sessions of the chain, whose ids the reader does not know. So it took each lower number with a lower stamp as passed, also that of another disk.
-- **Fix:** An earlier session of one disk ends below the gap's last number. A session that reaches it is of another disk, and the gap passes none of its messages. Those in the gap's range are still delivered at once, marked late.
+- **Fix:** An earlier session of one disk ends below the gap's last number and stamp. A session that does not is of another disk, and the gap passes none of its messages. Those in the gap's range are still delivered at once, marked late.
+- **Wrong guess:** Comparing only the numbers. A lost disk that had sent less, on a clock that was ahead, still skipped one (seed 5332).
 - **Cost:** that disk's later messages wait for its missing ones, as any others do. No frame changes without a rollback.
 - **Test:** `test_gap_from_number_zero_lets_no_message_of_another_disk_skip_its_predecessor`.
 

@@ -21,3 +21,7 @@
 **Still open.** A header has a bounded size, so the list is omitted if it has over 16 entries (`test_evicted_messages_to_many_other_readers_give_no_gap_notice`).
 So it is where the sender cannot know them all: before its first message to that recipient after a lost disk, or after 128 direct messages have expired without a receipt.
 A reader on a channel that it was not provisioned with ignores the list, as it does a skip.
+
+A model tester found the commoner case: 10 direct messages to another radio, one to the channel, and 125 more direct ones, while the reader is off. The channel message is too near its predecessors for a list, and they are evicted later
+(`test_messages_to_another_reader_that_are_evicted_later_give_no_gap_notice`). The reader then holds the same records as if one of them had been for it and its holder were away. Only the sender knows, and only a list in each channel message
+that follows a direct one would tell: 4 bytes in a large share of all messages. We did not try that.

@@ -4,7 +4,6 @@ Only "ana" writes. A history ends with a heal, in which the nodes exchange all t
 """
 
 import random
-import sys
 
 import msgspec
 import pytest
@@ -25,6 +24,7 @@ from cellmesh.protocol.effects import (
 from cellmesh.protocol.interface import OwnerState, WriteState
 from cellmesh.protocol.values import RING_SIZE, CellKind, WriteRefusedError
 from tests.support.protocol_stack import RESTART_DURATION_S, ProtocolStack, Timeline
+from tests.support.ring_size import set_ring_size
 
 KINDS = (CellKind.POSITION, CellKind.STATUS)
 RECIPIENTS = {"#all": {"ben", "cho"}, "#crew": {"ben"}, "ben": {"ben"}, "cho": {"cho"}}
@@ -340,11 +340,7 @@ def test_search_finds_a_guess_that_an_older_disk_withholds(provisionings, monkey
 
 
 def run_histories(provisionings, monkeypatch, has_lost_disks, ring_size, seeds):
-    for name, module in list(sys.modules.items()):
-        if name.startswith("cellmesh.protocol.core.") and hasattr(module, "RING_SIZE"):
-            monkeypatch.setattr(module, "RING_SIZE", ring_size)
-        if name.startswith("cellmesh.protocol.core.") and hasattr(module, "MIN_LISTED_DISTANCE"):
-            monkeypatch.setattr(module, "MIN_LISTED_DISTANCE", ring_size // 2)
+    set_ring_size(monkeypatch, ring_size)
     for seed in seeds:
         history = History(provisionings, seed, has_lost_disks)
         try:

@@ -6,6 +6,7 @@ from cellmesh.protocol.core.records import MEMBER
 from cellmesh.protocol.roster_interface import RosterChange
 from cellmesh.protocol.signatures import derive_administrator_key
 from cellmesh.protocol.values import RING_SIZE
+from tests.support.open_bugs import check_limit, expect_miss
 
 GAP_TIMEOUT_S = 480
 
@@ -205,3 +206,22 @@ def test_gap_from_number_zero_lets_no_message_of_another_disk_skip_its_predecess
     entries = ben.deliver_records(*lost[:is_found]) + ben.wait_with_relay(ridge, GAP_TIMEOUT_S)
     first_entries = ["lost 2 (late)", "gap 0-1"] if is_found else ["gap 0-2"]
     assert entries == [*first_entries, "lost 4 (order unknown)"]
+
+
+@expect_miss("journal/bug-unmarked-message-out-of-order.md")
+def test_lost_disks_message_is_marked_after_a_joined_channels_later_one(ana, cho, change_roster):
+    """The restored disk's clock lags, so the lost ring evicts its message."""
+    common = ana.send_acknowledged_message("#all", "common")
+    snapshot = ana.take_snapshot()
+    ana.wall_clock_error_s = 3600
+    ana.restart().send_acknowledged_message("ridge", "filler")
+    lost = ana.send_acknowledged_message("#all", "lost")
+    newest = fill_ring(ana, "ridge")[-1]
+    ana.wall_clock_error_s = 0
+    ana.restart(snapshot).send_message("#all", "missing")
+    later = ana.send_message("#crew", "later")
+    assert cho.deliver_records(common, newest, later) == ["common"]
+    assert change_roster(cho, cho, channels=("#all", "#crew")) == ["later (late)"]
+    entries = cho.deliver_records(lost)
+    assert entries[-1].startswith("lost")
+    check_limit([entries.count("lost")], 0, 1)

@@ -213,3 +213,11 @@ def test_evicted_messages_to_many_other_readers_give_no_gap_notice(ana, ben, dee
     *notices, text = ben.deliver_records(*send_messages(ana, ["cho"] * RING_SIZE + ["#all"]))
     assert text == "#all"
     check_limit([len(notices)], 0, 1)
+
+
+@expect_miss("journal/bug-needless-gap-notice.md")
+def test_messages_to_another_reader_that_are_evicted_later_give_no_gap_notice(ana, ben):
+    messages = send_messages(ana, ["cho"] * 10 + ["#all"] + ["cho"] * (RING_SIZE - 3))
+    *notices, text = ben.deliver_records(*reversed(messages[-RING_SIZE:]))
+    assert text == "#all"
+    check_limit([len(notices)], 0, 1)

@@ -7,6 +7,7 @@ from cellmesh.protocol.effects import MessageAcknowledged, MessageDelivered, Rec
 from cellmesh.protocol.interface import WriteState
 from tests.support.frame_loss import drop_frames, list_cell_kinds
 from tests.support.inbox import read_texts
+from tests.support.open_bugs import check_limit, expect_miss, measure_wait_s
 
 
 def test_message_to_a_channel_of_walk_ins_arrives_after_its_holders_restart(start_mesh):
@@ -123,7 +124,11 @@ def test_call_after_messages_to_an_unknown_walk_in_survives_its_sender(start_mes
     assert len(mesh.read_inbox("ben")) == 1
 
 
-@pytest.mark.parametrize(("recipient", "unsealed_count"), [("ben", 1), ("ben", 8)])
+@pytest.mark.parametrize("recipient", ["ben", "#all"])
+@pytest.mark.parametrize(
+    "unsealed_count",
+    [1, 8, pytest.param(9, marks=expect_miss("journal/bug-call-waits-for-unsealed-message.md"))],
+)
 def test_call_of_the_next_boot_waits_for_no_message_to_an_unknown_walk_in(
     start_mesh, recipient, unsealed_count
 ):
@@ -140,8 +145,9 @@ def test_call_of_the_next_boot_waits_for_no_message_to_an_unknown_walk_in(
     mesh.wait_until(lambda: mesh.get_message_state(call) is WriteState.ACKNOWLEDGED, 60)
     mesh.apply_action("crash", ["ana"])
     mesh.apply_action("start", ["ben"])
-    mesh.wait_until(lambda: mesh.read_inbox("ben"), 120)
+    wait_s = measure_wait_s(mesh, lambda: mesh.read_inbox("ben"), 300)
     assert read_texts(mesh, "ben") == ["MAYDAY"]
+    check_limit([wait_s], 120, 300)
     assert len(mesh.read_inbox("ben")) == 1
 
 

@@ -7,6 +7,10 @@ following the last one that did reveals a fork.
 Cursors and gaps decide only when a message is delivered, and with which mark. Its id decides
 whether: each held message that is addressed to this reader and readable is in the inbox exactly
 once, unless it is blocked.
+
+No message enters the inbox, unless marked late, before each earlier one of its disk for this reader
+has entered it or has a gap notice. Only another disk's messages can overtake one without that. The
+reset notice stands for it then, because no link may name it.
 """
 
 from collections.abc import Callable
@@ -86,6 +90,12 @@ class Cursor(msgspec.Struct, array_like=True):
             deliveries[session_id] = max(delivery, deliveries.pop(session_id, delivery))
             if len(deliveries) > MAX_CURSOR_LIST_SIZE:
                 del deliveries[next(iter(deliveries))]
+
+    def is_behind_delivery(self) -> bool:
+        return any(
+            each.number > self.passed_numbers.get(session_id, 0)
+            for session_id, each in self.early_deliveries.items()
+        )
 
     def precedes_early_delivery(self, message: Message) -> bool:
         """A converted number counts in its session only."""
@@ -275,8 +285,8 @@ class Inbox:
         is_earlier = passed_number is None and 0 <= message.stamp < cursor.tip_stamp
         if is_return or is_unrelated or hole.is_recovered or is_earlier:
             self._cross_fork(cursor, message)
-        elif passed_number is None and self._is_tip_at_loss(sender, cursor):
-            cursor.is_forked = True  # The hole may hide a fork, but it proves no further one.
+        elif passed_number is None and self._may_hide_fork(sender, cursor):
+            cursor.is_forked = True  # The hole proves no further fork.
             if not cursor.reset_sessions:
                 self._add_reset(sender, cursor, message.session_id)
         is_exact = passed_number is not None or hole.link == message.link
@@ -310,7 +320,7 @@ class Inbox:
         )
 
     def _is_beside_gap(self, gap: Gap, message: Message) -> bool:
-        """Return whether the session of `message` reaches the gap's last number.
+        """Return whether the session of `message` reaches the gap's number or exceeds its stamp.
 
         It is then of another disk, and no notice stands for what it links to.
         """
@@ -318,8 +328,9 @@ class Inbox:
             message.session_id != gap.session_id
             and min(message.stamp, gap.max_stamp) >= 0
             and any(
-                session_id == message.session_id and number >= gap.last_number
-                for session_id, number in self._store.rings.get(message.owner, ())
+                each.number >= gap.last_number or each.stamp > gap.max_stamp
+                for each in self._store.rings.get(message.owner, {}).values()
+                if each.session_id == message.session_id
             )
         )
 
@@ -436,10 +447,10 @@ class Inbox:
             )
         )
 
-    def _is_tip_at_loss(self, sender: int, cursor: Cursor) -> bool:
-        """Return whether a known loss covers the tip. A higher stamp then proves no later send."""
-        is_covered = 0 <= cursor.tip_stamp <= self._store.get_fork_stamp(sender)
-        return is_covered and cursor.tip is not None
+    def _may_hide_fork(self, sender: int, cursor: Cursor) -> bool:
+        """Return whether a session after a hole may be of a lost disk, whose clock was ahead."""
+        has_lost_disk = bool(cursor.reset_sessions) or self._store.get_fork_stamp(sender) >= 0
+        return has_lost_disk and sender in self._delivered_ids.senders and cursor.tip_stamp >= 0
 
     def _pass_message(
         self, cursor: Cursor, message: Message, blocked: list[Message], now_us: int
@@ -532,6 +543,7 @@ class Inbox:
         if session_id not in cursor.reset_sessions:
             _append_bounded(cursor.reset_sessions, session_id)
             cursor.is_reset_due = True
+            cursor.is_forked |= cursor.is_behind_delivery()
             if sender in self._delivered_ids.senders or cursor.gaps:
                 self._flush_resets(sender, cursor)
             self._store_cursor(sender)
