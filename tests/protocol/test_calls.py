@@ -64,6 +64,19 @@ def test_reader_keeps_a_replaced_call_without_the_log_of_its_owner(ana, ben):
     assert list_calls(ben.restart(), ana) == [("two trapped", False), ("fire near", True)]
 
 
+@pytest.mark.parametrize("has_restart", [False, True])
+@pytest.mark.parametrize("is_cleared", [False, True])
+def test_calls_keep_their_order_if_the_log_overtakes_the_cell(ana, ben, has_restart, is_cleared):
+    write_emergency(ana, "first")
+    if is_cleared:
+        write_emergency(ana, None)
+    ben.receive_all(ana)
+    for text in ("second", "third", "fourth"):
+        write_emergency(ana.restart() if has_restart else ana, text)
+    ben.merge_records(ana.get_cell(ana, CALL_LOG))
+    assert list_calls(ben, ana) == [("first", not is_cleared), ("second", False), ("third", False)]
+
+
 def test_clear_of_an_earlier_call_is_refused(ana):
     with pytest.raises(WriteRefusedError, match="knows of none"):
         write_emergency(ana, None, "0-1")

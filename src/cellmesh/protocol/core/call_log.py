@@ -142,7 +142,9 @@ class CallLogs:
         owner = view.member.address
         if not (entries := self.list_entries(owner)):
             return view
-        calls = tuple(each.call for each in entries)
+        # The log may have overtaken the cell, whose call then precedes some of the log's.
+        is_outdated = is_known_ended(self._store, owner, entries[-1].call)
+        calls = tuple(each.call for each in (sorted(entries) if is_outdated else entries))
         view = replace(view, calls=calls, omitted_call_count=self._get_log(owner)[0])
         present, held = _find_present_entry(entries), self._store.cells[EMERGENCY][owner]
         if not (present and present.call.is_active) or (held and is_active_call(held.value)):
