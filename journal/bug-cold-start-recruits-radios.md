@@ -1,6 +1,6 @@
 # A cold start recruits radios that relay for nobody
 
-**Fixed.** Found by the lead, tracing 5,454 false gone reports on seed 2 of `thousand`.
+**Fixed.** Found by a model, tracing 5,454 false gone reports on seed 2 of `thousand`.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Readers of a large mesh lack sessions for good
 
-Found by the lead engineer (a model), while tracing the false gone reports of `churn`.
+Found by a model, while tracing the false gone reports of `churn`.
 
 A reader uses the rows of a turn only if it holds the sessions of all their owners.
 

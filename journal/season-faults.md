@@ -6,7 +6,7 @@ almost never build one.
 
 | Option | Result |
 |---|---|
-| Add the scripts to the drawn ones | Changes the case of every seed, and tests and issues name seeds. Not tried. |
+| Add the scripts to the drawn ones | Changes the case of every seed, and tests name seeds. Not tried. |
 | A random stream of their own in every case | The same: an added fault changes the run. Not tried. |
 | **An option, `--season`** | Chosen. One to three scripts, 1,500 s more, a late walk-in, a night in 30% of the cases and a duty cycle limit in 15%. |
 

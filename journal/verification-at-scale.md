@@ -35,7 +35,7 @@ One more seed, 310007, raised `NodeUnavailableError` [in a fault script](bug-sig
 ## After the leaner transport
 
 **Question for a cluster:** do the twelve reference scenarios on three seeds, two new valleys and 10,000 fresh seeds of the fault search keep their
-promises with the new transport? That is about 20 core-hours, and this machine also has to run CI.
+promises with the new transport? That is about 20 core-hours, and the development machine also has to run CI.
 
 The same cluster answers a second question: are turns of 143 B better overall than 132 B at 640 nodes? `journal/lean-transport.md` has the answer.
 
