@@ -3,6 +3,8 @@
 import math
 from itertools import combinations, pairwise
 
+import pytest
+
 from cellmesh.protocol.wire.frames import Route, Update
 from cellmesh.scenario.model import Link, Node, NodeKind, Scenario, Settings
 from cellmesh.simulation.setup import RunSetup
@@ -116,6 +118,30 @@ def test_retries_to_a_one_way_parent_carry_the_route(monkeypatch):
     mesh.apply_action("partition", ["far"])
     mesh.send_message("far", "base", "help")
     mesh.wait_until(lambda: any({Update, Route} <= each for each in item_types), 30)
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_chain_behind_a_weak_link_avoids_a_repeater_that_does_not_hear_it(seed):
+    """The last two radios hear the repeater at 1 dB, and it misses them by 4."""
+    names = ["base", *(f"crew-{index}" for index in range(5))]
+    nodes = [Node("peak", NodeKind.REPEATER, 45, -120, 15, 27, ())] + [
+        Node(name, NodeKind.HANDHELD, 45, -120, 1.5, 22, ("#all",)) for name in names
+    ]
+    margins_db = {(0, 1): 25, (0, 2): 1, (0, 5): -4, (0, 6): -4}
+    margins_db |= dict.fromkeys(pairwise(range(2, 7)), 12)
+    links = tuple(
+        Link(*pair, 153.5 - margins_db.get(pair, -math.inf))
+        for pair in combinations(range(len(nodes)), 2)
+    )
+    settings = Settings(seed=seed, duration_s=1800)
+    mesh = Simulation(RunSetup(Scenario("chain", settings, tuple(nodes), links=links)))
+    mesh.advance(600)
+    backbones = [mesh.get_node(name)._gossip._backbone for name in names[-2:]]
+    samples = []
+    for _ in range(50):
+        mesh.advance(20)
+        samples += [backbone.has_radio_parent() for backbone in backbones]
+    assert sum(samples) > 0.8 * len(samples)
 
 
 @expect_miss("journal/bug-radio-keeps-one-way-repeater.md")

@@ -18,6 +18,7 @@ RADIO_COST = 8  # For a parent that is a radio: a repeater at 5 dB is better.
 RECRUIT_COST = 20  # For a parent that does not relay yet: a repeater at 3 dB is better.
 BYPASS_COST = 30  # For a radio as the parent of a repeater: only a link of 1 dB is worse.
 ONE_WAY_COST = 6  # For each dB below 0, without echoes: from -4 dB, a radio at 5 dB is better.
+MAX_DEFICIT_DB = 4  # A link this far below 0 costs 345, so a route with one stays below MAX_COST.
 HYSTERESIS_COST = 3  # The cost of an error of 1 dB in a margin of 6 dB.
 # Under a duty cycle limit, routes are minutes old, and a new parent disturbs the next sweeps.
 LIMITED_HYSTERESIS_COST = 5
@@ -64,6 +65,7 @@ class Backbone:
         lap_count = BOOT_LAPS * (grid.are_turns_limited and bool(grid.repeaters))
         self._recruitment_start_us = lap_count * grid.turn_interval_us
         self.hears_repeater = False
+        self._depends_on_parent = False
         self.route: Route | None = None
         self.is_relay = context.is_repeater
 
@@ -256,6 +258,7 @@ class Backbone:
                 neighbour.failure_count *= 1 - 1 / LEASE_LAPS
         repeaters = [each for key, each in neighbours.items() if key in grid.initial_colours]
         self.hears_repeater = bool(repeaters)
+        self._depends_on_parent = len(repeaters) < MAX_SPARSE_COUNT and not context.is_repeater
         # Among many, each sends its route seldom. They all have one root, so any route serves.
         if len(repeaters) >= MAX_SPARSE_COUNT and not context.is_repeater:
             routes = (each.route for each in repeaters if each.route)
@@ -313,7 +316,9 @@ class Backbone:
         margin_db = self._compute_margin_db(neighbour)
         shortfall_db = max(0, GOOD_MARGIN_DB + self.interference_db - margin_db)
         shortfall_db += neighbour.failure_count
-        cost = min(shortfall_db, GOOD_MARGIN_DB) ** 3 / 4 + shortfall_db
+        # Among few repeaters, no other one receives what a one-way parent misses.
+        deficit_db = min(max(0, -margin_db), MAX_DEFICIT_DB) * self._depends_on_parent
+        cost = min(shortfall_db, GOOD_MARGIN_DB + deficit_db) ** 3 / 4 + shortfall_db
         # The estimate takes all weak links to the cap, but one below 0 dB fails in idle slots too.
         cost += ONE_WAY_COST * max(0, -margin_db) * self.interference_db / MAX_INTERFERENCE_DB
         return HOP_COST + round(cost)
