@@ -6,7 +6,7 @@ almost never build one.
 
 | Option | Result |
 |---|---|
-| Add the scripts to the drawn ones | Changes the case of every seed, and tests and issues name seeds. Not tried. |
+| Add the scripts to the drawn ones | Changes the case of every seed, and tests name seeds. Not tried. |
 | A random stream of their own in every case | The same: an added fault changes the run. Not tried. |
 | **An option, `--season`** | Chosen. One to three scripts, 1,500 s more, a late walk-in, a night in 30% of the cases and a duty cycle limit in 15%. |
 
@@ -27,3 +27,5 @@ instead of the missing report. The edit now keeps the record and ignores it.
 
 The search finds all 31, in `tiny` seeds: 12 in the first seed, 18 more within 63, and an acknowledgement on a header's echo only at seed 175, with `--fire-day`.
 The mesh clock that is forgotten at a restart, which it had never found, takes 29 seeds with `--season`. An end that stays in force is now a wrong answer.
+
+At `d88976e8` it still finds all 31, in 9 minutes on four cores: 11 in the first seed, 19 more within 63, and the header's echo at seed 149.

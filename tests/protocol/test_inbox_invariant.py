@@ -6,6 +6,7 @@ from cellmesh.protocol.core.records import MEMBER
 from cellmesh.protocol.roster_interface import RosterChange
 from cellmesh.protocol.signatures import derive_administrator_key
 from cellmesh.protocol.values import RING_SIZE
+from tests.support.open_bugs import check_limit, expect_miss
 
 GAP_TIMEOUT_S = 480
 
@@ -168,3 +169,59 @@ def test_gap_notices_follow_the_links_although_a_restore_has_raised_a_stamp(ben,
     first, second = (dee.send_message("ben", text) for text in "ab")
     ben.merge_records(first._replace(stamp=second.stamp + 60_000), second)
     assert ben.wait_with_relay(ridge, 2400) == ["gap 1-1", "gap 2-2"]
+
+
+def test_message_of_an_earlier_boot_is_late_after_a_retained_one(ana, cho, change_roster):
+    earlier = ana.send_acknowledged_message("#all", "#all")
+    retained = ana.restart().send_acknowledged_message("#crew", "#crew")
+    cho.merge_records(fill_ring(ana, "ridge")[-1], retained)
+    assert change_roster(cho, cho, channels=("#all", "#crew")) == ["#crew (late)"]
+    assert cho.restart().deliver_records(earlier) == ["#all (late)"]
+
+
+def test_message_is_late_after_a_retained_one_that_the_store_has_released(ana, cho, change_roster):
+    earlier, retained = (ana.send_acknowledged_message("#crew", text) for text in "ab")
+    cho.merge_records(fill_ring(ana, "ridge")[-1], retained)
+    assert change_roster(cho, cho, channels=("#all", "#crew")) == ["b (late)"]
+    ana.send_acknowledged_message("#all", "missing")
+    assert cho.deliver_records(ana.send_message("#crew", "blocked")) == []
+    assert cho.state.store.get_record(retained.key) is None
+    assert cho.deliver_records(earlier) == ["a (late)"]
+
+
+@pytest.mark.parametrize("is_found", [False, True])
+def test_gap_from_number_zero_lets_no_message_of_another_disk_skip_its_predecessor(
+    ana, ben, ridge, is_found
+):
+    ana.send_message("cho", "common")
+    snapshot = ana.take_snapshot()
+    ana.restart()
+    lost = [ana.send_message("#all", f"lost {number}") for number in (2, 3, 4)]
+    ana.restart(snapshot)
+    ben.merge_records([ana.send_message("#all", f"new {number}") for number in (2, 3, 4)][-1])
+    assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S) == ["gap 0-3", "new 4"]
+    entries = ben.deliver_records(*lost[1:])
+    assert entries == ["lost 3 (late)", "reset"]
+    assert 2 in ben.state.list_missing_messages(ana.address, False)[0].numbers
+    entries = ben.deliver_records(*lost[:is_found]) + ben.wait_with_relay(ridge, GAP_TIMEOUT_S)
+    first_entries = ["lost 2 (late)", "gap 0-1"] if is_found else ["gap 0-2"]
+    assert entries == [*first_entries, "lost 4 (order unknown)"]
+
+
+@expect_miss("journal/bug-unmarked-message-out-of-order.md")
+def test_lost_disks_message_is_marked_after_a_joined_channels_later_one(ana, cho, change_roster):
+    """The restored disk's clock lags, so the lost ring evicts its message."""
+    common = ana.send_acknowledged_message("#all", "common")
+    snapshot = ana.take_snapshot()
+    ana.wall_clock_error_s = 3600
+    ana.restart().send_acknowledged_message("ridge", "filler")
+    lost = ana.send_acknowledged_message("#all", "lost")
+    newest = fill_ring(ana, "ridge")[-1]
+    ana.wall_clock_error_s = 0
+    ana.restart(snapshot).send_message("#all", "missing")
+    later = ana.send_message("#crew", "later")
+    assert cho.deliver_records(common, newest, later) == ["common"]
+    assert change_roster(cho, cho, channels=("#all", "#crew")) == ["later (late)"]
+    entries = cho.deliver_records(lost)
+    assert entries[-1].startswith("lost")
+    check_limit([entries.count("lost")], 0, 1)
