@@ -38,6 +38,14 @@ def restart_nodes(mesh, names, disk_action=None):
         mesh.apply_action(action, names)
 
 
+def is_only_at_sender(mesh, message_id):
+    """Return whether ana's message is still pending, and no other node has its body."""
+    stores = (mesh.get_node(name)._state.store for name in ("ridge", "ben", "cho"))
+    copies = filter(None, (store.get_record(message_id) for store in stores))
+    is_pending = message_id in mesh.get_node("ana")._state.unacknowledged
+    return is_pending and all(each.body is None for each in copies)
+
+
 def wait_for_last_text(mesh):
     mesh.wait_until(lambda: LAST_TEXT in read_texts(mesh, "ben"), REPAIR_TIMEOUT_S, 5)
 
@@ -148,19 +156,24 @@ def test_repair_ends_after_disks_are_lost_during_two_rings_of_messages(
     mesh.apply_action("snapshot", ["ridge", "ana", "ben"])
     if seed % 2:
         mesh.apply_action("partition", ["ben"])
+    last_id, is_destroyed = None, False
     for index in range(290):
         recipient = rng.choice(["ben", "#all"]) if index in (0, 1, 140) else "cho"
         with contextlib.suppress(WriteRefusedError):
-            mesh.send_message("ana", recipient, f"{recipient} {index}")
+            message_id = mesh.send_message("ana", recipient, f"{recipient} {index}")
+            last_id = message_id if index == 140 else last_id
         mesh.advance(5)
         if rng.random() < 0.025:
-            names = [rng.choice(["ridge", "ana", "ben"])]
-            restart_nodes(mesh, names, rng.choice([None, "wipe", "restore"]))
+            name = rng.choice(["ridge", "ana", "ben"])
+            disk_action = rng.choice([None, "wipe", "restore"])
+            if name == "ana" and disk_action and last_id:
+                is_destroyed |= is_only_at_sender(mesh, last_id)
+            restart_nodes(mesh, [name], disk_action)
             mesh.advance(5)
     mesh.apply_action("heal")
     assert_repair_ends(mesh, monkeypatch)
     assert mesh.finish().violations == []
-    assert any(text.endswith(" 140") for text in read_texts(mesh, "ben"))
+    assert any(text.endswith(" 140") for text in read_texts(mesh, "ben")) is not is_destroyed
 
 
 def test_radio_stops_offering_a_retained_message_whose_successor_it_missed(start_mesh, monkeypatch):
