@@ -4,12 +4,15 @@ import random
 from itertools import pairwise
 
 from cellmesh.protocol.access.contention import WindowBackoff
+from cellmesh.protocol.access.neighbours import MIN_NEARNESS
 from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.sync.queue import GossipQueue
+from cellmesh.protocol.sync.repair import Reception
 from cellmesh.protocol.sync.reporter import Reporter
+from cellmesh.protocol.sync.summaries import find_settled_bound
 from cellmesh.protocol.values import RING_SIZE
-from cellmesh.protocol.wire.frames import ALL_TOPIC, Filter, Summary
+from cellmesh.protocol.wire.frames import ALL_TOPIC, Filter, Route, Summary
 from tests.field_faults.test_key_changes import start_linked_mesh
 from tests.protocol.test_small_mesh_backlog import build_turn, create_relay
 from tests.support.frame_loss import drop_frames
@@ -49,6 +52,28 @@ def test_relay_sweeps_all_keys_soon_after_a_node_returns(ana, ben, cho, ridge):
         for entry in repair.index.list_entries(ALL_TOPIC, each.start, each.end)
     }
     assert swept == {each.key for each in repair.index.list_entries(ALL_TOPIC, 0, 1 << 60)}
+
+
+def test_leaf_gets_a_summary_of_a_range_that_is_too_large_for_its_turn(ana, ben, cho, ridge):
+    """A leaf sends its requests in turns, behind its route, and has no reports."""
+    holder, _ = fill_rings(ridge, [ana, ben])
+    messages = [x for each in (ana, ben) for x in ridge.state.store.list_messages(each.address)]
+    cho.merge_records(*messages[:-1])
+    leaf, _ = create_relay(cho)
+    leaf.set_role(False, cho.now_us)
+    for old, new in cho.state.take_changes():
+        leaf.index.note_change(old, new)
+    body, topic = ridge.create_body(now_us=ridge.now_us), messages[0].recipient
+    bounds = (find_settled_bound(topic, body, ridge.grid), 0)
+    assert holder.summarizer._add_summary(body, [topic], list(bounds))
+    leaf.receive_summary(body.items[0], Reception(body.origin, 1, MIN_NEARNESS), cho.now_us)
+    cho.timeline.advance(60)
+    (turn := cho.create_body(now_us=cho.now_us)).add_item(Route(0, 0, 1, ridge.address, 22))
+    leaf.add_requests(turn, 0, cho.now_us)
+    assert turn.items[1:] == [request := Filter(topic, 0, bounds[0], 0, 0)]
+    holder.receive_filter(request, Reception(turn.origin, 1, MIN_NEARNESS), ridge.now_us)
+    holder.summarizer.add_splits(answer := ridge.create_body(now_us=ridge.now_us), 0)
+    assert len(answer.items[0].bounds) > len(bounds)
 
 
 def measure_lossy_repair_s(monkeypatch, seed):

@@ -224,7 +224,8 @@ class Repair:
         if not (self.is_relay or origin.is_turn) or self._is_premature(topic, now_us):
             return
         if not size_bits:
-            if self.is_relay and self._context.rng.random() < 2 * demand:
+            share = 1 / max(1, self._offers.relay_count) if origin.is_turn else 2 * demand
+            if self.is_relay and self._context.rng.random() < share:
                 self.summarizer.request_split(topic, start, end)
             return
         entries, own_bits = self.index.list_entries(topic, start, end), 0
@@ -632,7 +633,9 @@ class Repair:
                 count, (start, end) = 1, differences[0][:2]
                 item = Filter(topic, start, end, 0, 0)
                 entries = self._list_filter_entries(topic, start, end, now_us)
-                if len(entries) < MIN_SPLIT_COUNT or (body.items and not self.is_relay):
+                # A report may have more room when it is empty, which a leaf's turn never is.
+                may_fit = bool(body.items) and not (self.is_relay or body.origin.is_turn)
+                if len(entries) < MIN_SPLIT_COUNT or may_fit:
                     needs_window |= is_mail and not (body.items or self.is_relay)  # A long topic.
                     break
                 if self.is_relay:
