@@ -76,6 +76,24 @@ def test_leaf_gets_a_summary_of_a_range_that_is_too_large_for_its_turn(ana, ben,
     assert len(answer.items[0].bounds) > len(bounds)
 
 
+def test_relay_sends_its_filter_of_a_range_that_it_cannot_split(ana, ridge):
+    """A summary would have the same range, which the radio would request again without end."""
+    message = ana.send_message("#all", "text")
+    ridge.merge_records(message)
+    ridge.timeline.advance(600)
+    repair, _ = create_relay(ridge)
+    repair.index.note_change(None, message)
+    report = ana.create_body(SlotKind.REPORT, ana.now_us)
+    end = find_settled_bound(message.recipient, report, ana.grid)
+    request = Filter(message.recipient, 0, end, 0, 0)
+    repair.receive_filter(request, Reception(report.origin, 0, 1), ridge.now_us)
+    repair.add_requests(turn := ridge.create_body(now_us=ridge.now_us), 0, ridge.now_us)
+    repair.summarizer.add_splits(turn, 0)
+    (answer,) = turn.items
+    assert answer[:3] == request[:3]
+    assert answer.bits
+
+
 def measure_lossy_repair_s(monkeypatch, seed):
     """Return when an old message has crossed a link of two relays that loses 70% of the frames."""
     names, rng = ["ana", "ben", "cho", "dev", "eve", "fay"], random.Random(seed)

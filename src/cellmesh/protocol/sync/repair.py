@@ -2,8 +2,9 @@
 
 1. A relay sends salted hashes of ranges of a topic (`summaries.py`).
 2. A node that wants the topic, and differs in a range, sends a salted Bloom filter of its records
-   there. If that does not fit, it asks for hashes of smaller ranges. Among many relays a summary
-   also has counts, and a node that holds more than its sender seldom sends a filter.
+   there. If that does not fit, it asks for hashes of smaller ranges, or gets the relay's filter if
+   that has too few records there. Among many relays a summary also has counts, and a node that
+   holds more than its sender seldom sends a filter.
 3. A holder offers each record that is not in a filter. A relay that cannot explain a filter's bits
    sends its own, so records also travel from radios to relays.
 4. A reader that knows which messages it waits for requests them by number.
@@ -54,7 +55,7 @@ from cellmesh.protocol.sync.index import (
 )
 from cellmesh.protocol.sync.offers import Offers
 from cellmesh.protocol.sync.overheard import OverheardMessages
-from cellmesh.protocol.sync.summaries import Summarizer, find_settled_bound
+from cellmesh.protocol.sync.summaries import RANGE_SIZE, Summarizer, find_settled_bound
 from cellmesh.protocol.sync.sweeps import SweepCursor
 from cellmesh.protocol.sync.undelivered import UndeliveredMessages
 from cellmesh.protocol.values import RING_SIZE
@@ -226,7 +227,7 @@ class Repair:
         if not size_bits:
             share = 1 / max(1, self._offers.relay_count) if origin.is_turn else 2 * demand
             if self.is_relay and self._context.rng.random() < share:
-                self.summarizer.request_split(topic, start, end)
+                self._narrow_range(topic, start, end, now_us)
             return
         entries, own_bits = self.index.list_entries(topic, start, end), 0
         for entry in entries:
@@ -414,6 +415,15 @@ class Repair:
         entries = self.index.list_entries(ALL_TOPIC, start, end)
         if self._add_filter(body, Filter(ALL_TOPIC, start, end, 0, 0), entries, reserved_bits):
             self.cursor.note_sent_range(start, end, limit)
+
+    def _narrow_range(self, topic: int, start: int, end: int, now_us: int) -> None:
+        """Answer a split request. Few records give no smaller range, and the requester has more."""
+        entries = self.index.list_entries(topic, start, end)
+        if len(entries) > RANGE_SIZE or topic in ROW_TOPICS:
+            self.summarizer.request_split(topic, start, end)
+        else:
+            difference = Difference(start, end, compute_digest(entries))
+            self._set_differences(topic, start, end, [difference], now_us)
 
     def _remove_held_numbers(self, item: MissingMessages) -> MissingMessages:
         """Neighbours would answer for those too. After a lost disk, a number may be ambiguous."""
