@@ -70,7 +70,8 @@ def test_leaf_gets_a_summary_of_a_range_that_is_too_large_for_its_turn(ana, ben,
     cho.timeline.advance(60)
     (turn := cho.create_body(now_us=cho.now_us)).add_item(Route(0, 0, 1, ridge.address, 22))
     leaf.add_requests(turn, 0, cho.now_us)
-    assert turn.items[1:] == [request := Filter(topic, 0, bounds[0], 0, 0)]
+    request = Filter(topic, 0, bounds[0], 0, 0)
+    assert turn.items[1:] == [request]
     holder.receive_filter(request, Reception(turn.origin, 1, MIN_NEARNESS), ridge.now_us)
     holder.summarizer.add_splits(answer := ridge.create_body(now_us=ridge.now_us), 0)
     assert len(answer.items[0].bounds) > len(bounds)
