@@ -404,3 +404,16 @@ def test_revoked_radio_reads_nothing_that_is_sent_after_all_have_the_revocation(
     assert "after it" not in list_texts(mesh, "cho")
     if list_texts(mesh, "cho"):
         raise RevokedReaderError
+
+
+def test_stored_revocation_without_a_gone_report_is_gone_at_the_boot(start_mesh, monkeypatch):
+    """`cellmesh restore` adds a revocation to a disk that has no report of it."""
+    mesh = start_mesh()
+    change_roster(mesh, "revoke", "cho")
+    mesh.wait_until(lambda: mesh.get_owner("ben", "cho").is_revoked, 60)
+    mesh.apply_action("crash", ["ben"])
+    monkeypatch.setattr("cellmesh.protocol.core.presence.GONE_KEY", "absent")
+    mesh.apply_action("partition", ["ben"])
+    mesh.apply_action("start", ["ben"])
+    mesh.advance(1)
+    assert mesh.get_owner("ben", "cho").state is OwnerState.GONE

@@ -321,3 +321,26 @@ def test_reader_that_was_off_reports_a_dead_radio_once_it_has_caught_up(start_me
     assert get_state(mesh) is OwnerState.GONE
     finish_without_violation(mesh)
     check_limit([wait_s], 300, 900)
+
+
+@expect_miss("journal/bug-restarted-reader-keeps-shutdown.md")
+def test_restarted_reader_drops_a_shutdown_at_evidence_of_a_later_boot(start_mesh):
+    """The owner leaves the range, so its evidence can precede the cells of that boot."""
+    mesh = start_mesh(duration_s=1500)
+    mesh.apply_action("shutdown", ["ana"])
+    mesh.wait_until(lambda: mesh.get_owner("ben", "ana").has_shut_down, 120)
+    mesh.apply_action("crash", ["ben"])
+    mesh.advance(100)
+    mesh.apply_action("start", ["ana"])
+    boot_us, wrong_count = mesh.now_us, 0
+    mesh.advance(300)
+    mesh.apply_action("partition", ["ana"])
+    mesh.apply_action("start", ["ben"])
+    for _ in range(300):
+        mesh.advance(1)
+        view = mesh.get_owner("ben", "ana")
+        age_us = view.last_heard_age_us
+        wrong_count += view.has_shut_down and age_us is not None and mesh.now_us - age_us > boot_us
+    assert not view.has_shut_down
+    finish_without_violation(mesh)
+    check_limit([wrong_count], 0, 120)

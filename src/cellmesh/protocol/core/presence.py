@@ -104,6 +104,8 @@ class Presence:
         self.next_review_us = SILENCE_STORE_INTERVAL_US
         for address in sorted(self._gone):
             context.emit_event(OwnerGone(address, is_restored=True))
+        for address in sorted(directory.revoked_addresses - self._gone - {context.address}):
+            self._review_owner(address, 0)  # A restore keeps a revocation without its report.
 
     def is_live(self, address: int) -> bool:
         return self._is_live[address]
