@@ -7,6 +7,6 @@
   An absence no longer erases how far the user had got. Its ordinary replay still follows.
 - **Rejected:** Letting an urgent message lift the limit. A crowd that joins after a call would again get one copy of the history for each user.
 - **Cost:** A new user who is waiting for the history gets those few chats before it.
-- **Limit:** A user whom this connection of the gateway has never served still waits up to 25 s for an earlier urgent message. `test_new_user_gets_an_earlier_urgent_message_despite_the_rate_limit` is expected to fail. Sending that first would put it
+- **Limit:** A user whom this connection of the gateway has never served still waits up to 25 s for an earlier urgent message. Sending that first would put it
   before its sender's earlier messages, all of which this user lacks. `test_user_who_joins_after_another_gets_an_earlier_urgent_message_at_once` is the expected failure.
 - **Test:** `test_missed_urgent_message_does_not_wait_for_the_rate_limit`, `test_gateway_repeats_an_urgent_message_between_two_full_replays`.

@@ -119,19 +119,25 @@ def _has_evidence_of_later_boot(
 
 
 def check_ended_sessions(index: RecordIndex) -> Iterator[Finding]:
-    """A reader that has reported a clean stop shows the owner again only after its next start."""
+    """A reader that has reported a clean stop shows the owner again only after its next start.
+
+    Evidence from a later boot withdraws the report, also after that boot has ended.
+    """
     for reader in index.node_names:
         notice_times_s: dict[str, float] = {}
+        heard_times_s: dict[str, float] = {}  # The evidence of each of those reports.
         for read in index.reads.get((reader, "subscription"), ()):
             for view in read.views:
                 age_s = view.last_heard_s
                 if view.state == "gone" and age_s is not None and age_s < SHUTDOWN_NOTICE_S:
                     notice_times_s[view.name] = read.end_s
+                    heard_times_s[view.name] = read.end_s - age_s
                 elif (
                     view.state == "alive"
                     and (notice_s := notice_times_s.pop(view.name, None)) is not None
                     and not index.has_lost_disk(reader, notice_s, read.end_s)
                     and _is_stopped(index, view.name, notice_s, read.end_s)
+                    and not _has_evidence_of_later_boot(index, read, view, heard_times_s[view.name])
                 ):
                     yield Finding("ended_session_shown", read.end_s, reader, view.name)
 

@@ -286,6 +286,26 @@ def test_stopped_owner_stays_gone_until_its_next_start(builder, start_s, expecte
     assert builder.get_kinds() == expected
 
 
+@pytest.mark.parametrize(
+    ("noticed_s", "heard_s", "is_reported"),
+    [
+        pytest.param(700, 741, False, id="evidence of the later boot"),
+        pytest.param(700, 739, True, id="evidence from before its start"),
+        pytest.param(700, None, True, id="no evidence"),
+        pytest.param(800, 790, True, id="notice of the later boot"),
+    ],
+)
+def test_only_evidence_of_a_later_boot_withdraws_a_shutdown(
+    builder, noticed_s, heard_s, is_reported
+):
+    builder.stream_view(690, NEW)
+    for action, time_s in (("stop", 700), ("start", 740), ("stop", 800)):
+        builder.add_fault(action, time_s, "owner")
+    builder.stream_view(810, None, state="gone", last_heard_s=810 - noticed_s)
+    builder.stream_view(830, NEW, last_heard_s=heard_s and 830 - heard_s)
+    assert ("ended_session_shown" in builder.get_kinds()) == is_reported
+
+
 def test_altered_write_result_is_reported(builder):
     builder.write_status(700, Cell("altered", Version(1, 0xA, 3), None), value="requested")
     assert builder.get_kinds() == {"write_not_stored"}
