@@ -30,5 +30,17 @@ We tried to push the excess headers like pending messages, with one repeater and
 | Pushed while no message is pending | 9 s | 35 s | 267 s | 11 s |
 
 The last helps, but a header took a window of about 4 s, and each boot would send all again. For a walk-in that never appears, that is up to 120 frames a boot, and a limited radio's whole airtime. We left it out.
-Attaching all would make the call a fragmented record of about 20 bytes for each header, so it might not leave before its sender dies.
+
+A model tester then showed it without a restart: 10 such messages, and at once a call to the channel. We tried two more rules on that, with one message every 3 s and a running reader. Each cell has the seconds until the acknowledgement,
+until the reader shows the call if the sender then dies, and until it does if the sender lives:
+
+| Rule | 10 messages | 16 | 30 | 30, at a duty cycle of 0.01 |
+|---|---|---|---|---|
+| Attach 8, as now | 8 / 284 / 34 | 5 / 285 / 32 | 15 / 293 / 83 | 6 / 913 / 68 |
+| Attach 32 | 8 / 8 / 8 | 52 / 52 / 52 | 95 / 95 / 95 | 368 / 370 / 370 |
+| Push every eighth header, with the 8 before it attached | 8 / 284 / 34 | 13 / 22 / 22 | 10 / 283 / 32 | 142 / 313 / 176 |
+
+With more attachments the call becomes a fragmented record. It then takes a minute to leave its sender, whose death in that time loses it instead of delaying it. A limit of 10 or 12 would fit only that script's short text.
+Under a duty cycle limit the pushed headers stayed unacknowledged for 25 minutes. A fix needs a header that stands for a whole run, which is a new field of the wire format.
+
 Even 8 headers delay the acknowledgement of a direct call just after a boot at a duty cycle of 0.01, from 26 to 81 s, as they do a channel's.
