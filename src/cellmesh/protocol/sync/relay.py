@@ -67,6 +67,7 @@ MESSAGE_EXPOSURE = 3.0
 TRANSIT_EXPOSURE = 1.7  # Of a message of which this relay hears no reader, or one that was delayed.
 RECEIPT_EXPOSURE = 1.5
 CALL_RECEIPT_EXPOSURE = 2.5  # It stops the repeats of an urgent message, which is thrice as long.
+CALL_DEMAND = 2.0  # Of `call_repeats.py`. A radio that has just booted misses many turns.
 OLD_EXPOSURE = 1.0  # An old record came by repair, so most neighbours have it.
 CELL_EXPOSURE = 2.0
 # Every reader must have an end within 120 s, and a revocation before the network key changes.
@@ -176,6 +177,7 @@ class Relay:
         if is_returned:
             self.rows.note_returned_reader(now_us)
             self._repair.cursor.note_return()
+        self._repair.call_repeats.note_return(self._state.presence.returned_us.get(sender, 0))
         if not self.queue.has_parallel_paths():  # A backlog delays the summaries that show them.
             for cell in list_missed_changes(self._grid, self._state, sender, now_us):
                 self.queue.request_record(cell, 1, now_us)
@@ -295,6 +297,9 @@ class Relay:
     def add_urgent_records(self, body: FrameBody, now_us: int) -> None:
         """They go by exposure alone: in a round robin of owners, a call would yield to all."""
         self._repeat_ends(now_us)
+        if not (self.is_leaf or self.queue.has_parallel_paths() or self._grid.are_turns_limited):
+            for call in self._repair.call_repeats.list_due_calls(now_us):
+                self.queue.request_record(call, CALL_DEMAND, now_us)
         due_items = list(chain(*self.queue.list_due_items(now_us)))
         items = sorted(
             filter(self._is_first, due_items),
@@ -601,7 +606,7 @@ class Relay:
                 item.offset = 0
                 if body.items[-1] != update:  # It has the identity.
                     self._identities_sent_us[item.record.owner] = body.origin.time_us
-                self.queue.note_send(item, 1)
+                self._note_send(item, 1, body)
                 if isinstance(item.record, Message):
                     self._add_headers(body, item.record, item_purpose, item_reserve_bits)
             elif body.count_bits(update) > max_whole_bits and (
@@ -610,7 +615,13 @@ class Relay:
                 )
             ):
                 item.offset = (fragment.offset + len(fragment.data)) % fragment.size_bytes
-                self.queue.note_send(item, len(fragment.data) / fragment.size_bytes)
+                self._note_send(item, len(fragment.data) / fragment.size_bytes, body)
+
+    def _note_send(self, item: QueuedItem, share: float, body: FrameBody) -> None:
+        self.queue.note_send(item, share)
+        if not item.offset:
+            sent_us = body.origin.time_us - self._state.clock.offset_us
+            self._repair.call_repeats.note_send(item.record, sent_us)
 
 
 def list_last_texts(store: RecordStore, end: Cell) -> list[Cell]:

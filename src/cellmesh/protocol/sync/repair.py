@@ -33,6 +33,7 @@ from cellmesh.protocol.core.rows import TICK_US
 from cellmesh.protocol.effects import Purpose
 from cellmesh.protocol.provisioning import Member
 from cellmesh.protocol.sync.absences import Absences
+from cellmesh.protocol.sync.call_repeats import CallRepeats
 from cellmesh.protocol.sync.custody import Custody
 from cellmesh.protocol.sync.differences import (
     Difference,
@@ -120,6 +121,7 @@ class Repair:
         self.summarizer = Summarizer(context, grid, self.index)
         self.cursor = SweepCursor(self.index)
         self.custody = Custody(context, state.store)
+        self.call_repeats = CallRepeats(state.store, grid.catch_up_us)
         self.absences = Absences(grid, state.clock)
         self.overheard = OverheardMessages()
         self.handover = Handover(grid, state.store, self.overheard, offers)

@@ -1,0 +1,12 @@
+# A call for help waited behind the other cells
+
+- **Found by:** the fault search: `call_not_converged` in 13 of 4,423 seeds outside duty limits.
+- **Symptom:** A connected radio lacked an active call for over 10 minutes.
+- **Cause:** We traced six seeds. In each the reader had missed the push, and repair finds cells by their stamps, so the call came after 25 to 50 others.
+  The reader had booted later (3003812, 3001378), or the radio before it in a chain did not relay yet (3003451, 3002604, 3003434), or had dropped its send on overhearing a third relay (3002456).
+- **Fix:** On a single path, a relay sends each active call itself, twice unless it overhears it. It does so again after a neighbour boots or returns, at most once in a catch-up time. Shutdown notices and roster changes already had such rules.
+- **Tried:** A repeat for each neighbour that a new relay first hears. In 48 small seeds the calls arrived sooner, but 1,719 deliveries were missing at the end instead of 1,262, and more in each of the 7 seeds that differed.
+  With one send instead of two, a new radio missed it in 2 of 9 meshes.
+- **Cost:** up to two more sends of each active call by each such relay, and two in each catch-up time while neighbours keep returning. Nothing without an active call.
+- **Still open:** Among many relays, under a duty cycle limit, or if both sends are lost, the call still waits for repair.
+- **Tests:** tests/protocol/test_call_repeats.py.
