@@ -235,6 +235,33 @@ def test_editing_a_restored_place_replaces_no_unseen_one(ana, ben, is_known, edi
     assert_places([edited, SPRING], ana, ben)
 
 
+@pytest.mark.parametrize("is_clock_set", [False, True])
+def test_restore_that_keeps_the_place_of_a_wiped_disk_loses_no_unseen_one(ana, ben, is_clock_set):
+    """`cellmesh restore` takes the later own cells from the disk that it replaces."""
+    ana.write_status("on scene")
+    write_place(ana, 0, HAZARD, ben)
+    backup, key = ana.take_snapshot(), f"{OWN_KEY_PREFIX}{PLACE_KINDS[0]}"
+    ana.boot({}, is_clock_set)
+    write_place(ana, 0, HELISPOT)
+    restore_disk(ana, backup | {key: ana.take_snapshot()[key]}, is_known=True)
+    ben.receive_all(ana)
+    assert_places([HAZARD, HELISPOT], ana, ben)
+
+
+@pytest.mark.parametrize("is_known", [True, False])
+def test_restored_owner_moves_no_place_whose_deletion_it_has_heard(ana, ben, cho, is_known):
+    write_place(ana, 0, SPRING, ben)
+    snapshot = ana.take_snapshot()
+    ana.write_status("lost")
+    for place in (None, HAZARD):
+        write_place(ana, 0, place, ben)
+    write_place(ana, 0, None, cho)
+    restore_disk(ana, snapshot, is_known)
+    write_place(ana, 0, edited := SPRING._replace(note="dry"))
+    ana.merge_records(cho.get_cell(ana, PLACE_KINDS[0]))
+    assert_places([edited], ana, ben)
+
+
 def test_owner_moves_a_place_whose_record_has_only_its_first_stamp(ana, ben):
     ana.write_status("on scene")
     write_place(ana, 0, HAZARD, ben)

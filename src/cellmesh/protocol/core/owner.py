@@ -94,7 +94,7 @@ class OwnCell(msgspec.Struct, array_like=True):
     seen_stamp: int | None = None
     source_kind: int | None = None  # Of a moved place that no client has written since.
     disk_tag: int | None = None  # See `overwrites.py`.
-    is_restored: bool = False  # Of an emergency or a place: the host has put it back from a backup.
+    is_restored: bool = False  # Of an emergency: the host has put it back from a backup.
     sent_stamp: int | None = None  # With `seen_stamp`: that place's first stamp on a set clock.
     deleted_value: str | None = None  # The last place that a client has deleted from this cell.
     later_stamps: tuple[int, ...] = ()  # The last ones that have followed `sent_stamp`.
@@ -161,9 +161,8 @@ class Owner:
             own.value = freeze_value(own.value)
             self._own[int(kind)] = own
             store.load_cell(Cell(self._address, int(kind), own.stamp, own.value))
-            if (int(kind) == EMERGENCY or int(kind) in PLACE_KINDS) and self._is_restored:
-                # The lost disk has continued from this version, and may have replaced it.
-                own.is_restored, own.seen_stamp, own.sent_stamp = True, None, None
+            if int(kind) == EMERGENCY and self._is_restored:
+                own.is_restored = True  # The lost disk may have replaced this version.
                 context.store_record(f"{OWN_KEY_PREFIX}{kind}", own)
 
     def get_cell(self, kind: int) -> Cell | None:
@@ -361,7 +360,7 @@ class Owner:
         """A lost disk's version shows that no earlier one of its cell is to be moved."""
         if _is_of_earlier_place(own, cell.stamp):
             return
-        if own.sent_stamp is not None and cell.stamp < own.sent_stamp:
+        if own.sent_stamp is not None and not _may_have_sent(own, cell.stamp):
             own.seen_stamp = cell.stamp - 1
             self._context.store_record(f"{OWN_KEY_PREFIX}{cell.kind}", own)
 
