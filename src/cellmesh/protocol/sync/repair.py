@@ -2,8 +2,9 @@
 
 1. A relay sends salted hashes of ranges of a topic (`summaries.py`).
 2. A node that wants the topic, and differs in a range, sends a salted Bloom filter of its records
-   there. If that does not fit, it asks for hashes of smaller ranges. Among many relays a summary
-   also has counts, and a node that holds more than its sender seldom sends a filter.
+   there. If that does not fit, it asks for hashes of smaller ranges, or gets the relay's filter if
+   that has too few records there. Among many relays a summary also has counts, and a node that
+   holds more than its sender seldom sends a filter.
 3. A holder offers each record that is not in a filter. A relay that cannot explain a filter's bits
    sends its own, so records also travel from radios to relays.
 4. A reader that knows which messages it waits for requests them by number.
@@ -55,7 +56,7 @@ from cellmesh.protocol.sync.index import (
 )
 from cellmesh.protocol.sync.offers import Offers
 from cellmesh.protocol.sync.overheard import OverheardMessages
-from cellmesh.protocol.sync.summaries import Summarizer, find_settled_bound
+from cellmesh.protocol.sync.summaries import RANGE_SIZE, Summarizer, find_settled_bound
 from cellmesh.protocol.sync.sweeps import SweepCursor
 from cellmesh.protocol.sync.undelivered import UndeliveredMessages
 from cellmesh.protocol.values import RING_SIZE
@@ -226,8 +227,9 @@ class Repair:
         if not (self.is_relay or origin.is_turn) or self._is_premature(topic, now_us):
             return
         if not size_bits:
-            if self.is_relay and self._context.rng.random() < 2 * demand:
-                self.summarizer.request_split(topic, start, end)
+            share = 1 / max(1, self._offers.relay_count) if origin.is_turn else 2 * demand
+            if self.is_relay and self._context.rng.random() < share:
+                self._narrow_range(topic, start, end, now_us)
             return
         entries, own_bits = self.index.list_entries(topic, start, end), 0
         for entry in entries:
@@ -415,6 +417,15 @@ class Repair:
         entries = self.index.list_entries(ALL_TOPIC, start, end)
         if self._add_filter(body, Filter(ALL_TOPIC, start, end, 0, 0), entries, reserved_bits):
             self.cursor.note_sent_range(start, end, limit)
+
+    def _narrow_range(self, topic: int, start: int, end: int, now_us: int) -> None:
+        """Answer a split request. Few records give no smaller range, and the requester has more."""
+        entries = self.index.list_entries(topic, start, end)
+        if len(entries) > RANGE_SIZE or topic in ROW_TOPICS:
+            self.summarizer.request_split(topic, start, end)
+        else:
+            difference = Difference(start, end, compute_digest(entries))
+            self._set_differences(topic, start, end, [difference], now_us)
 
     def _remove_held_numbers(self, item: MissingMessages) -> MissingMessages:
         """Neighbours would answer for those too. After a lost disk, a number may be ambiguous."""
@@ -634,7 +645,9 @@ class Repair:
                 count, (start, end) = 1, differences[0][:2]
                 item = Filter(topic, start, end, 0, 0)
                 entries = self._list_filter_entries(topic, start, end, now_us)
-                if len(entries) < MIN_SPLIT_COUNT or (body.items and not self.is_relay):
+                # A report may have more room when it is empty, which a leaf's turn never is.
+                may_fit = bool(body.items) and not (self.is_relay or body.origin.is_turn)
+                if len(entries) < MIN_SPLIT_COUNT or may_fit:
                     needs_window |= is_mail and not (body.items or self.is_relay)  # A long topic.
                     break
                 if self.is_relay:
