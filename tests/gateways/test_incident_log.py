@@ -103,6 +103,21 @@ def test_dismissed_emergency_returns_before_the_node_vouches_for_its_radio(log):
     assert list_alarms(log) == [("help", True, True)]
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_dismissed_emergency_returns_after_the_clock_was_set_back(log, monkeypatch, is_restarted):
+    view, read_time = add_emergency(replace(ANA, last_heard_s=700), 1, "help"), time.time
+    record_view(log, view)
+    log.acknowledge_alarms(list_keys(log))
+    log.dismiss_emergencies(list_keys(log))
+    log = reopen_log(log) if is_restarted else log
+    monkeypatch.setattr(time, "time", lambda: read_time() - 7200)
+    record_view(log, view)
+    assert list_alarms(log) == []
+    monkeypatch.setattr(time, "time", lambda: read_time() - 7100)
+    record_view(log, replace(view, last_heard_s=5))
+    assert list_alarms(log) == [("help", True, True)]
+
+
 def test_poll_ahead_of_the_stream_hides_no_status(log):
     texts = ["need help", "all clear", "resting"]
     views = [replace(ANA, status=Cell(text, Version(1, 7, n), 0)) for n, text in enumerate(texts)]

@@ -20,6 +20,7 @@ class CallRecorder:
         # The key of each call's last event, by address and `call_id`, in the order of arrival.
         self._keys = defaultdict[int, dict[str, str]](dict)
         self.listed_keys: set[str] = set()  # Of the calls that the node lists as active.
+        self._dismissal_times: dict[str, float] = {}  # By key. See `_update_dismissal_time`.
         for event in index.events.values():
             if event.kind == "emergency" and event.address is not None and event.call_id:
                 self._keys[event.address][event.call_id] = event.key
@@ -66,7 +67,7 @@ class CallRecorder:
         )
         event = self._index.events.get(keys.get(call.call_id, ""), new_event)
         # A large mesh may need many minutes more to vouch for the cells of a radio that is back.
-        is_heard_since = (sighting.heard_at or 0) > (event.dismissed_at or math.inf)
+        is_heard_since = (sighting.heard_at or 0) > self._update_dismissal_time(event, now)
         if not call.active:
             event = replace(event, ended_at=event.ended_at or now)
         elif is_heard_since and event.ended_at is None:
@@ -90,6 +91,14 @@ class CallRecorder:
             if clear.written_at is None:
                 written_at = written_at and min(written_at, clear.seen_at)
                 self._index.put_event(replace(clear, written_at=written_at))
+
+    def _update_dismissal_time(self, event: Event, now: float) -> float:
+        """Return `dismissed_at`, or the earliest `now` since, if the clock was set back."""
+        if event.dismissed_at is None:
+            return math.inf
+        previous_time = self._dismissal_times.get(event.key, event.dismissed_at)
+        self._dismissal_times[event.key] = min(previous_time, now)
+        return self._dismissal_times[event.key]
 
 
 def _update_position(event: Event, sighting: Sighting) -> Event:
