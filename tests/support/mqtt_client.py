@@ -11,7 +11,7 @@ from tests.support.live_mesh import TIMEOUT_S
 
 
 class MqttClient:
-    def __init__(self, broker, prefix):
+    def __init__(self, broker, prefix, qos=0):
         self.prefix = prefix
         self.payloads = {}  # The newest of each topic that is not clear.
         self.history = []  # Each (topic, payload).
@@ -22,7 +22,7 @@ class MqttClient:
         self._client.on_subscribe = lambda *_: subscribed_event.set()
         self._client.connect("127.0.0.1", broker.port)
         self._client.socket().setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self._client.subscribe(f"{prefix}/#")
+        self._client.subscribe(f"{prefix}/#", qos)
         self._client.loop_start()
         assert subscribed_event.wait(TIMEOUT_S)
 

@@ -116,7 +116,7 @@ class ScriptedBroker(ScriptedServer):
                     replies += [bytes([0x20, 6, has_session, 0, 3, 0x21]) + limit, *queued_packets]
                 elif kind == PUBLISH:
                     end = 2 + int.from_bytes(body[:2])
-                    self.payloads[body[2:end].decode()] = body[end + 3 :]
+                    self.payloads[body[2:end].decode()] = body[end + 3 + body[end + 2] :]
                     replies.append(b"\x40\x02" + body[end : end + 2])
                     unanswered_count += 1
                 elif kind in (SUBSCRIBE, UNSUBSCRIBE):  # The gateway names three filters in each.

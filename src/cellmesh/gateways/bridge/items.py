@@ -229,7 +229,8 @@ class Request(Struct, frozen=True, tag="request"):
     received_at: float | None = None
     inbox_id: str | None = None  # Of the disk on which the node may have stored the message.
     boot_id: str | None = None  # Of the node, at the last attempt.
-    may_be_repeat: bool = False  # A disk that is lost may have sent the message.
+    may_be_repeat: bool = False  # A lost disk, or an earlier delivery, may have sent the message.
+    delivery_digest: str | None = None  # Of the `Delivery` that brought it, if any.
     write: CellWrite | None = None  # Of a place, at its last execution.
 
     @property

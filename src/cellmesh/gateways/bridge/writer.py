@@ -54,7 +54,7 @@ class NodeWriter:
             request = replace(
                 request,
                 sequence=1 + max((each.sequence for each in requests), default=0),
-                queued_at=self._feed.contact_time,
+                queued_at=request.queued_at or self._feed.contact_time,
                 received_at=time.time(),
             )
             if request.error:

@@ -26,6 +26,8 @@ from cellmesh.gateways.mqtt.topics import OWNED_TOPIC_FILTERS, STATUS_TOPIC
 
 KEEPALIVE_S = 30
 SESSION_EXPIRY_S = 7 * 86_400  # For this long, the broker queues requests for a stopped gateway.
+# A broker that crashes restores its retained topics, but not the will. So the status expires.
+STATUS_EXPIRY_S = 90
 MAX_RECEIVE_COUNT = 65_535  # The largest Receive Maximum, and its default.
 WINDOW_SIZE = 20  # Unacknowledged publications, unless the broker's Receive Maximum is lower.
 
@@ -177,7 +179,11 @@ class BrokerConnection:
         """paho ignores the broker's Receive Maximum (MQTT-3.3.4-7)."""
         self._wait_for_replies(self._window_size - 1)
         self._reply_handlers.append(handle_reply)
-        self._client.publish(self._prefix + topic, payload, qos=1, retain=True)
+        properties = None
+        if topic == STATUS_TOPIC:
+            properties = Properties(PacketTypes.PUBLISH)  # type: ignore[no-untyped-call]
+            properties.MessageExpiryInterval = STATUS_EXPIRY_S
+        self._client.publish(self._prefix + topic, payload, 1, retain=True, properties=properties)
 
     def _create_check(self, subject: str) -> ReplyHandler:
         def check_reply(code: ReasonCode) -> None:

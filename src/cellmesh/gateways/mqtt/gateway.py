@@ -3,6 +3,7 @@
 import contextlib
 import threading
 import time
+from collections import deque
 from collections.abc import Iterator
 from urllib.parse import quote
 
@@ -24,6 +25,7 @@ from cellmesh.gateways.mqtt.connection import BrokerConnection, BrokerSettings, 
 from cellmesh.gateways.mqtt.deliveries import DeliveryLog
 from cellmesh.gateways.mqtt.receiver import REQUEST_OPTIONS, RequestReceiver
 from cellmesh.gateways.mqtt.topics import (
+    CALL_TOPIC_FILTERS,
     OWNED_TOPIC_FILTERS,
     STATUS_TOPIC,
     encode_emergency,
@@ -33,6 +35,11 @@ from cellmesh.gateways.presentation import sort_calls
 
 DEFAULT_PORTS = {"mqtt": 1883, "mqtts": 8883}
 MAX_PREFIX_LENGTH = 256
+STATUS_RENEWAL_INTERVAL_S = 2 * PING_INTERVAL_S  # A third of `STATUS_EXPIRY_S`.
+# For what other clients publish there. Its messages are not queued for a disconnected gateway.
+OTHER_CLIENTS_OPTIONS = SubscribeOptions(
+    qos=0, noLocal=True, retainHandling=SubscribeOptions.RETAIN_DO_NOT_SEND
+)
 
 
 def create_settings(
@@ -82,6 +89,10 @@ class BrokerSession:
         self._listed_payloads: dict[str, bytes] = {}  # What the broker had at the connection.
         self._payloads: dict[str, bytes] = {}  # What it has once it has answered.
         self._unconfirmed_alert_keys: set[str] = set()
+        self._cleared_topics: deque[str] = (
+            deque()
+        )  # By other clients. The network thread adds them.
+        self._status_renewal_time_s = time.monotonic() + STATUS_RENEWAL_INTERVAL_S
 
     def run(self, outage_log: OutageLog) -> None:
         feed = self._bridge.feed
@@ -90,6 +101,8 @@ class BrokerSession:
             connection.connect()
             start_time = time.time()
             connection.subscribe(REQUEST_OPTIONS)
+            self._receiver.is_live = True
+            connection.subscribe(dict.fromkeys(CALL_TOPIC_FILTERS, OTHER_CLIENTS_OPTIONS))
             self._list_retained_topics()
             feed.record_contact(start_time)  # A request that follows "online" has not waited.
             is_complete = False
@@ -106,7 +119,7 @@ class BrokerSession:
                         else {STATUS_TOPIC: b"node_down"}
                     )
                     payloads |= {k: v for k, v in default_payloads.items() if k not in payloads}
-                self._publish_payloads(payloads, items)
+                self._publish_payloads(self._take_renewals() | payloads, items)
                 is_stored = self._receiver.settle_requests()
                 self._bridge.confirm_items(items)
                 outage_log.report_recovery()
@@ -117,6 +130,14 @@ class BrokerSession:
         self._connection.subscribe(dict.fromkeys(OWNED_TOPIC_FILTERS, SubscribeOptions(qos=0)))
         self._connection.complete_round_trip(self._expedite_calls)
         self._payloads = self._listed_payloads | self._payloads
+
+    def _take_renewals(self) -> dict[str, bytes]:
+        """Return the payloads that the broker has lost, or will let expire, and forget them."""
+        topics = [self._cleared_topics.popleft() for _ in range(len(self._cleared_topics))]
+        if time.monotonic() >= self._status_renewal_time_s:
+            self._status_renewal_time_s = time.monotonic() + STATUS_RENEWAL_INTERVAL_S
+            topics.append(STATUS_TOPIC)
+        return {topic: self._payloads.pop(topic) for topic in topics if self._payloads.get(topic)}
 
     def _announce_calls(self, items: list[Item]) -> dict[str, bytes]:
         """Publish each new call, even one that has ended. Return the payloads that then apply."""
@@ -211,3 +232,6 @@ class BrokerSession:
             self._wake_event.set()
         elif publication.payload:
             self._listed_payloads[publication.topic] = publication.payload
+        else:
+            self._cleared_topics.append(publication.topic)
+            self._wake_event.set()

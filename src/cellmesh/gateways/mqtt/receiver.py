@@ -43,6 +43,7 @@ class RequestReceiver:
         self._acknowledged_deliveries = delivery_log.list_deliveries()
         self._request_ids: dict[str, str] = {}  # By the topics that are yet to be cleared.
         self._ping_time_s = -math.inf
+        self.is_live = False  # The broker has sent the requests that it had queued.
 
     def handle_request(self, publication: Publication) -> None:
         with self._feed.lock:  # The writer sees a request only once it is stored.
@@ -54,7 +55,7 @@ class RequestReceiver:
                 if delivery in self._acknowledged_deliveries and is_repeat:
                     self._acknowledged_deliveries.remove(delivery)
                 if not is_repeat:
-                    self._handle_anonymous_request(publication, delivery.request_id)
+                    self._handle_anonymous_request(publication, delivery)
             self._unstored.append((publication, delivery))
             if not self._acknowledge_requests():
                 logger.warning("The broker keeps a copy, since a request could not be stored")
@@ -103,15 +104,30 @@ class RequestReceiver:
             self._bridge.writer.add_request(request)
         self._request_ids[publication.topic] = request.request_id
 
-    def _handle_anonymous_request(self, publication: Publication, request_id: str) -> None:
+    def _handle_anonymous_request(self, publication: Publication, delivery: Delivery) -> None:
         if publication.topic != "dismiss":
-            self._bridge.writer.add_request(_parse_request(request_id, publication.payload))
+            request = _parse_request(delivery.request_id, publication.payload)
+            self._bridge.writer.add_request(self._mark_possible_repeat(request, delivery.digest))
             return
         try:
             dismissal = _parse_dismissal(publication.payload)
             self._bridge.dismiss_last_known(dismissal.name, dismissal.version, dismissal.call_id)
         except InputError as error:
             logger.warning("Refused a dismissal: %s", error)
+
+    def _mark_possible_repeat(self, request: Request, digest: str) -> Request:
+        """A broker that crashes restores an earlier queue, with deliveries that were acknowledged.
+
+        It also reuses packet identifiers then, so an equal delivery may be a new request.
+        """
+        candidates = () if self.is_live else self._feed.list_items(Request)
+        earlier = next((each for each in candidates if each.delivery_digest == digest), None)
+        return msgspec.structs.replace(
+            request,
+            delivery_digest=digest or None,
+            may_be_repeat=earlier is not None,
+            queued_at=earlier.queued_at if earlier else None,
+        )
 
 
 def _parse_request(client_request_id: str, payload: bytes) -> Request:

@@ -10,6 +10,7 @@ from cellmesh.gateways.bridge.reader import RADIO_CELL_NAMES
 
 STATUS_TOPIC = "status"
 OWNED_TOPIC_FILTERS = ("nodes/#", "inbox/+", "sent/+")
+CALL_TOPIC_FILTERS = ("nodes/+/emergency", "nodes/+/calls/+")
 
 
 def encode_item(item: Item) -> dict[str, bytes]:

@@ -140,6 +140,11 @@ class EventEncoder:
         cancellation = b"" if alert.is_active else _encode_cancellation(alert, uid, routing)
         return self._encode_call(alert, uid, routing, has_later_call=has_later_call) + cancellation
 
+    def encode_active_alert(self, uid: str, alerts: list[Alert]) -> bytes:
+        """The result is empty unless one of `alerts` has `uid` and is active."""
+        matches = (each for each in alerts if each.is_active and self._get_alert_uid(each) == uid)
+        return b"".join(self._encode_call(each, uid) for each in matches)
+
     def encode_call_chat(self, key: str, alert: Alert, user: tuple[str, str]) -> bytes:
         text = f"EMERGENCY of {alert.name}" + (f': "{alert.text}"' if alert.text else "")
         text += f", at {format_position(alert.position)}." if alert.position else "."

@@ -29,6 +29,8 @@ from cellmesh.gateways.bridge.items import (
 from cellmesh.gateways.bridge.outage_log import OutageLog
 from cellmesh.gateways.tak.connection import WINDOW_SIZE, TakConnection, open_connection
 from cellmesh.gateways.tak.events import (
+    CANCEL_TYPE,
+    DELETION_TYPE,
     DELIVERY_RECEIPT_TYPE,
     REFRESH_INTERVAL_S,
     UID_PREFIX,
@@ -114,6 +116,10 @@ class TakSession:
                 self._wake_event.set()
         elif event.get("type") == DELIVERY_RECEIPT_TYPE:
             self._missed_alerts.record_receipt(uid)
+        elif event.get("type") in (CANCEL_TYPE, DELETION_TYPE):  # Only its radio ends a call.
+            uid = uid if event.get("type") == CANCEL_TYPE else get_detail(event, "link", "uid")
+            alerts = self._feed.list_items(Alert)
+            self._connection.write_event(self._encoder.encode_active_alert(uid, alerts))
         elif is_map_item(event):
             self._markers.record_event(event)
         if self._receiver.is_live:
