@@ -119,8 +119,9 @@ class ScriptedBroker(ScriptedServer):
                     self.payloads[body[2:end].decode()] = body[end + 3 + body[end + 2] :]
                     replies.append(b"\x40\x02" + body[end : end + 2])
                     unanswered_count += 1
-                elif kind in (SUBSCRIBE, UNSUBSCRIBE):  # The gateway names three filters in each.
-                    replies.append(bytes([kind + 1 << 4, 6]) + body[:2] + bytes(4))
+                elif kind in (SUBSCRIBE, UNSUBSCRIBE):
+                    reply = body[:2] + bytes(1 + _count_filters(body[3:], kind == SUBSCRIBE))
+                    replies.append(bytes([kind + 1 << 4, len(reply)]) + reply)
                 elif kind == PUBACK:
                     self.acknowledged_ids.append(int.from_bytes(body[:2]))
                     if not self.is_confirming:
@@ -135,6 +136,13 @@ def encode_publication(topic, payload, packet_id, is_duplicate=False):
     body += payload.encode()
     assert len(body) < 128
     return bytes([0x32 | is_duplicate << 3, len(body)]) + body
+
+
+def _count_filters(payload, has_options):
+    count = 0
+    while payload:
+        count, payload = count + 1, payload[2 + int.from_bytes(payload[:2]) + has_options :]
+    return count
 
 
 def _split_packet(buffer):
