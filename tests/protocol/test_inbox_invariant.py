@@ -2,7 +2,7 @@
 
 import pytest
 
-from cellmesh.protocol.core.records import MEMBER
+from cellmesh.protocol.core.records import LOSS, MEMBER
 from cellmesh.protocol.roster_interface import RosterChange
 from cellmesh.protocol.signatures import derive_administrator_key
 from cellmesh.protocol.values import RING_SIZE
@@ -133,6 +133,18 @@ def test_revoked_sender_that_has_kept_its_disk_gives_no_reset_notice(ana, ben, c
     messages += [ana.send_message(name, "later") for name in ("#all", "cho")]
     change_roster(ben, ana, revoked=(ana.address,))
     assert ben.deliver_records(messages[1], messages[0], messages[2]) == ["gap 0-2", "gap 0-1"]
+
+
+def test_revoked_sender_that_has_reported_a_lost_disk_gives_one_reset_notice(
+    ana, ben, change_roster
+):
+    """No gap notice can stand for the lost disk's message."""
+    ana.send_message("ben", "lost")
+    status = ana.write_status("lost")
+    ana.wipe().merge_records(status)
+    later = [ana.restart().send_message("ben", text) for text in "ab"]
+    change_roster(ben, ana, revoked=(ana.address,))
+    assert ben.deliver_records(ana.get_cell(ana, LOSS), *later) == ["reset", "gap 0-1", "gap 0-2"]
 
 
 def test_late_message_of_a_later_disk_marks_the_next_of_the_lost_one(ana, cho, change_roster):

@@ -392,6 +392,8 @@ class Inbox:
             passed_number = min(first.number - 1, cursor.passed_numbers.get(session_id, 0))
             after_number = max(passed_number, delivered_number)
             is_exact = session_id in cursor.passed_numbers or delivered_number > 0
+            if not cursor.reset_sessions and self._follows_loss(last):
+                self._add_reset(sender, cursor, session_id)
             gap = Gap(last.chain_id, after_number, last.number, last.stamp, session_id)
             self._add_gap(sender, cursor, gap._replace(is_exact=is_exact))
             self._move_tip(cursor, last.link, last)
@@ -416,10 +418,14 @@ class Inbox:
             cursor.tip is None or cursor.tip[0] == message.session_id or cursor.tip in message.links
         )
 
+    def _follows_loss(self, message: Message) -> bool:
+        loss = self._store.cells[LOSS][message.owner]
+        return loss is not None and 0 <= loss.stamp < message.stamp
+
     def _is_first_after_loss(self, cursor: Cursor, message: Message) -> bool:
         """It follows a loss cell, or a recovered message that may not be the lost disk's last."""
         loss = self._store.cells[LOSS][message.owner]
-        if loss is not None and 0 <= loss.stamp < message.stamp:
+        if loss is not None and self._follows_loss(message):
             is_new_boot = message.session_id not in cursor.passed_numbers
             # No message since the loss has passed, so each earlier notice was of another loss.
             if not cursor.reset_sessions or (is_new_boot and cursor.tip_stamp < loss.stamp):
