@@ -6,7 +6,8 @@
   The reader had booted later (3003812, 3001378), or the radio before it in a chain did not relay yet (3003451, 3002604, 3003434), or had dropped its send on overhearing a third relay (3002456).
 - **Fix:** On a single path, a relay sends each active call itself, twice unless it overhears it. It does so again after a neighbour boots or returns, at most once in a catch-up time. Shutdown notices and roster changes already had such rules.
 - **Tried:** A repeat for each neighbour that a new relay first hears. In 48 small seeds the calls arrived sooner, but 1,719 deliveries were missing at the end instead of 1,262, and more in each of the 7 seeds that differed.
-  With one send instead of two, a new radio missed it in 2 of 9 meshes.
+  With one send instead of two, a new radio missed it in 2 of 9 meshes. At first the repeats also took the last turns of stopping relays, so they now wait for new shutdown notices.
+  We took that for the cause of 27 late gone reports after a joint stop in seed 4320452 with `--fire-day --season`, but those remain. With four other random streams it has 1 without the rule and 2 with it.
 - **Cost:** up to two more sends of each active call by each such relay, and two in each catch-up time while neighbours keep returning. Nothing without an active call.
 - **Still open:** Among many relays, under a duty cycle limit, or if both sends are lost, the call still waits for repair.
 - **Tests:** tests/protocol/test_call_repeats.py.

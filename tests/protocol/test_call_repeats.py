@@ -32,6 +32,20 @@ def test_new_or_wiped_radio_gets_a_call_without_repair(start_mesh, stop_repair, 
     finish_without_violation(mesh)
 
 
+def test_repeat_of_a_call_waits_for_a_shutdown_notice(start_mesh, stop_repair):
+    mesh = start_mesh(walk_in_names=["dee"])
+    mesh.write_cell("ana", EmergencyWrite("two trapped"))
+    mesh.advance(400)
+    stop_repair()
+    mesh.apply_action("shutdown", ["cho"])
+    mesh.wait_until(lambda: mesh.get_owner("ridge", "cho").has_shut_down, 60)
+    mesh.apply_action("start", ["dee"])
+    mesh.advance(60)
+    assert not mesh.get_owner("dee", "ana").calls
+    mesh.wait_until(lambda: mesh.get_owner("dee", "ana").calls, 120)
+    finish_without_violation(mesh)
+
+
 def test_radio_that_starts_to_relay_passes_on_a_call_without_repair(stop_repair, tmp_path):
     stop_repair()
     names = ["ana", "ben", "cho", "dee"]

@@ -297,9 +297,7 @@ class Relay:
     def add_urgent_records(self, body: FrameBody, now_us: int) -> None:
         """They go by exposure alone: in a round robin of owners, a call would yield to all."""
         self._repeat_ends(now_us)
-        if not (self.is_leaf or self.queue.has_parallel_paths() or self._grid.are_turns_limited):
-            for call in self._repair.call_repeats.list_due_calls(now_us):
-                self.queue.request_record(call, CALL_DEMAND, now_us)
+        self._repeat_calls(now_us)
         due_items = list(chain(*self.queue.list_due_items(now_us)))
         items = sorted(
             filter(self._is_first, due_items),
@@ -523,6 +521,13 @@ class Relay:
             and now_us < created_us + MAX_SWITCH_DELAY_US
             and not self.queue.has_parallel_paths()
         )
+
+    def _repeat_calls(self, now_us: int) -> None:
+        """A repeat waits for the shutdown notices, which have a deadline and would follow it."""
+        is_single_path = not (self.queue.has_parallel_paths() or self._grid.are_turns_limited)
+        if is_single_path and not (self.is_leaf or self._end_repeats_us or self._state.is_ended):
+            for call in self._repair.call_repeats.list_due_calls(now_us):
+                self.queue.request_record(call, CALL_DEMAND, now_us)
 
     def _repeat_ends(self, now_us: int) -> None:
         store = self._state.store
