@@ -9,6 +9,7 @@ from statistics import fmean
 from typing import Protocol, TypeVar
 
 from cellmesh.client.model import (
+    Call,
     Cell,
     Emergency,
     InboxGap,
@@ -105,6 +106,25 @@ def get_inbox_key(item: InboxItem) -> str:
 def get_emergency_cell(view: NodeView) -> Cell[Emergency] | None:
     """An emergency counts whether or not the node can vouch for it."""
     return (view.last_known and view.last_known.emergency) or view.emergency
+
+
+def get_unnumbered_order(view: NodeView, call_id: str) -> tuple[int, int] | None:
+    """Return the `get_version_order` of the emergency cell, if it has this call of 0.5.0.
+
+    Such calls with one text share an ID with the number 0, so only that order tells them apart.
+    """
+    cell = get_emergency_cell(view)
+    if cell and cell.value.call_id == call_id and call_id.endswith("-0"):
+        return get_version_order(cell.version)
+    return None
+
+
+def is_later_unnumbered_call(
+    view: NodeView, call: Call, known_order: tuple[int, int] | None
+) -> bool:
+    """Return whether `call` is active, and only shares its ID with the call of `known_order`."""
+    order = get_unnumbered_order(view, call.call_id)
+    return call.active and order is not None and (known_order is None or order > known_order)
 
 
 def list_omitted_call_ids(

@@ -11,10 +11,11 @@ from msgspec.structs import replace
 from cellmesh.client.model import Call, Cell, NodeView, Position
 from cellmesh.client.places import get_version_order
 from cellmesh.gateways.bridge.feed import Feed
-from cellmesh.gateways.bridge.items import Alert
+from cellmesh.gateways.bridge.items import Alert, Shown
 from cellmesh.gateways.presentation import (
     format_removed_name,
     get_emergency_cell,
+    is_later_unnumbered_call,
     list_omitted_call_ids,
     map_late_calls,
 )
@@ -52,7 +53,11 @@ class CallTracker:
             omitted_ids = list_omitted_call_ids(view, orders)
             next_ids = map_late_calls(view, alerts)
             for call in view.calls:
-                alert = _update_alert(alerts.pop(call.call_id, None), view, call, position)
+                known_alert = alerts.pop(call.call_id, None)
+                if known_alert and is_later_unnumbered_call(view, call, orders[call.call_id]):
+                    self._retire_alert(known_alert, view)
+                    known_alert = None
+                alert = _update_alert(known_alert, view, call, position)
                 if alert.is_set and heard_at > (alert.dismissed_at or math.inf):
                     alert = replace(alert, is_dismissed=False)  # It may have left again since.
                 if call.call_id in next_ids:
@@ -60,7 +65,10 @@ class CallTracker:
                 cell = get_emergency_cell(view)
                 if cell and cell.value.call_id == call.call_id and cell.value.active:
                     written_at = alert.written_at or get_write_time(cell)
-                    alert = replace(alert, version=cell.version, written_at=written_at)
+                    version = max(
+                        cell.version, alert.version or cell.version, key=get_version_order
+                    )
+                    alert = replace(alert, version=version, written_at=written_at)
                 if self.is_reading_history and not alert.is_set:
                     self._feed.record_shown([alert])
                 self._alert_keys[view.address][call.call_id] = alert.key
@@ -77,6 +85,13 @@ class CallTracker:
                     is_name_taken = alert.is_active and alert.name in names.values()
                     self._record_unlisted(self._rename_alert(alert) if is_name_taken else alert)
         self.is_reading_history = False
+
+    def _retire_alert(self, alert: Alert, view: NodeView) -> None:
+        """Another call has its `call_id`, and so its key, unless `alert` is converted."""
+        if alert.is_converted:
+            self._feed.set_item(_end_alert(alert, view))
+        elif shown := self._feed.get_item(Shown, Shown(alert.key, None).key):
+            self._feed.remove_record(shown)
 
     def _rename_alert(self, alert: Alert) -> Alert:
         """It keeps its name until the server has it."""

@@ -13,6 +13,8 @@ from cellmesh.gateways.presentation import (
     NOTICE_PREFIX,
     format_position,
     get_emergency_cell,
+    get_unnumbered_order,
+    is_later_unnumbered_call,
     list_omitted_call_ids,
     map_late_calls,
 )
@@ -23,6 +25,12 @@ class CallNotice(NamedTuple):
     text: str
     is_alert: bool
     is_earlier: bool
+    unnumbered_order: tuple[int, int] | None = None  # See `get_unnumbered_order`.
+
+    @property
+    def packet_key(self) -> str:
+        """A client drops a packet whose ID it has had."""
+        return self.key + (f"/{self.unnumbered_order}" if self.unnumbered_order else "")
 
 
 def get_call_key(address: int, call_id: str, is_active: bool) -> str:
@@ -47,15 +55,24 @@ class CallReporter:
     def generate_notices(self, view: NodeView, read_keys: frozenset[str]) -> Iterator[CallNotice]:
         """Each counts as sent once the next is requested. Earlier clients got `read_keys`."""
         reported = self._calls[view.address]
+        later_ids = {
+            call.call_id
+            for call in view.calls
+            if is_later_unnumbered_call(view, call, self._orders.get((view.address, call.call_id)))
+        }
+        for call_id in later_ids:
+            reported.pop(call_id, None)
         if (cell := get_emergency_cell(view)) and cell.value.active and cell.value.call_id:
-            self._orders[view.address, cell.value.call_id] = get_version_order(cell.version)
+            key, order = (view.address, cell.value.call_id), get_version_order(cell.version)
+            self._orders[key] = max(order, self._orders.get(key, order))
         orders = {call_id: self._orders.get((view.address, call_id)) for call_id in reported}
         calls = [Call(k, reported[k].text, False) for k in list_omitted_call_ids(view, orders)]
         for call in view.calls:  # A node that has lost its disk may list an ended call as active.
             end_key = get_call_key(view.address, call.call_id, False)
             earlier = reported.get(call.call_id)
             has_ended = not earlier.active if earlier else end_key in read_keys
-            calls.append(Call(call.call_id, call.text, call.active and not has_ended))
+            is_active = call.call_id in later_ids or (call.active and not has_ended)
+            calls.append(Call(call.call_id, call.text, is_active))
         current_calls = reported | {call.call_id: call for call in calls}
         has_active_call = any(call.active for call in current_calls.values())
         read_ids = {
@@ -81,7 +98,8 @@ class CallReporter:
                     text += f" {LATE_CALL_TEXT}"
                 elif call is not calls[-1] and not has_active_call:
                     text += f" {LATER_CALL_TEXT}"  # An earlier connection may have sent that.
-                yield CallNotice(alert_key, f"{NOTICE_PREFIX} {text}", True, False)
+                order = get_unnumbered_order(view, call.call_id) if call.active else None
+                yield CallNotice(alert_key, f"{NOTICE_PREFIX} {text}", True, False, order)
                 was_reported = True
             if not call.active:
                 text = _describe_call(view, call, was_reported, has_active_call)

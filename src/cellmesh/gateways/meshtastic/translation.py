@@ -240,7 +240,7 @@ class Translator:
         return _encode_text_packets(
             (get_node_number(address), self.node_number),
             _encode_text(notice.text, notice.is_earlier),
-            zlib.crc32(notice.key.encode()),
+            zlib.crc32(notice.packet_key.encode()),
             notice.is_alert,
         )
 

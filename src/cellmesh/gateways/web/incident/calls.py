@@ -8,7 +8,13 @@ from collections import defaultdict
 from msgspec.structs import replace
 
 from cellmesh.client.model import Call, NodeView
-from cellmesh.gateways.presentation import get_emergency_cell, list_omitted_call_ids, map_late_calls
+from cellmesh.gateways.presentation import (
+    get_emergency_cell,
+    get_unnumbered_order,
+    is_later_unnumbered_call,
+    list_omitted_call_ids,
+    map_late_calls,
+)
 from cellmesh.gateways.web.incident.event_index import EventIndex
 from cellmesh.gateways.web.incident.records import Event, get_order
 from cellmesh.gateways.web.radio_record import Sighting
@@ -21,8 +27,14 @@ class CallRecorder:
         self._keys = defaultdict[int, dict[str, str]](dict)
         self.listed_keys: set[str] = set()  # Of the calls that the node lists as active.
         self._dismissal_times: dict[str, float] = {}  # By key. See `_update_dismissal_time`.
+        # By address and `call_id`: the last version of the ended calls of format 1.
+        self._ended_orders: dict[tuple[int, str], tuple[int, int]] = {}
         for event in index.events.values():
-            if event.kind == "emergency" and event.address is not None and event.call_id:
+            if event.kind != "emergency" or event.address is None or not event.call_id:
+                continue
+            if event.is_converted and event.ended_at:
+                self._ended_orders[event.address, event.call_id] = event.version
+            else:
                 self._keys[event.address][event.call_id] = event.key
 
     def record_view(
@@ -57,6 +69,8 @@ class CallRecorder:
     ) -> None:
         """An ended call stays so, although a node that has lost its disk may list it as active."""
         now, keys = time.time(), self._keys[view.address]
+        if call.call_id not in keys and self._has_ended_in_format_1(view, call):
+            return
         first_key = f"call/{view.address}/{call.call_id}"
         new_event = Event(
             *(first_key, "emergency", view.name, now, call.text, None, sighting.position),
@@ -66,6 +80,10 @@ class CallRecorder:
             next_call_id=next_call_id,
         )
         event = self._index.events.get(keys.get(call.call_id, ""), new_event)
+        if event is not new_event and is_later_unnumbered_call(view, call, event.version):
+            self._index.put_event(replace(event, ended_at=event.ended_at or now))
+            self.listed_keys.discard(event.key)
+            event = replace(new_event, key=f"{first_key}/{secrets.token_hex(4)}")
         # A large mesh may need many minutes more to vouch for the cells of a radio that is back.
         is_heard_since = (sighting.heard_at or 0) > self._update_dismissal_time(event, now)
         if not call.active:
@@ -91,6 +109,15 @@ class CallRecorder:
             if clear.written_at is None:
                 written_at = written_at and min(written_at, clear.seen_at)
                 self._index.put_event(replace(clear, written_at=written_at))
+
+    def _has_ended_in_format_1(self, view: NodeView, call: Call) -> bool:
+        """A node that missed the clear, or a restored one, lists that call again."""
+        ended_order = self._ended_orders.get((view.address, call.call_id))
+        if ended_order is None:
+            return False
+        order = get_unnumbered_order(view, call.call_id)
+        has_logged_clear = f"call/{view.address}/{call.call_id}/cleared" in self._index.events
+        return order is None or order <= ended_order or (has_logged_clear and not call.active)
 
     def _update_dismissal_time(self, event: Event, now: float) -> float:
         """Return `dismissed_at`, or the earliest `now` since, if the clock was set back."""

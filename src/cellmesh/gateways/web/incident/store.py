@@ -224,8 +224,8 @@ def _encode(record: Record) -> str:
 
 
 def _convert_event(event: Event) -> Event:
-    """Give an emergency of format 1 that has not ended the id that the node gives to its call."""
-    if event.kind != "emergency" or event.call_id or event.ended_at:
+    """Give an emergency of format 1 the id that the node gives to its call."""
+    if event.kind != "emergency" or event.call_id:
         return event
     call = unpack_call(UNNUMBERED_PREFIX + event.text)
     address = int(event.key.split("/")[1])  # The key is "emergency/ADDRESS/EPOCH/SEQUENCE".
