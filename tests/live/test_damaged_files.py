@@ -1,6 +1,7 @@
 """One damaged file in a data directory or a backup, on a mesh that release 0.5.0 wrote."""
 
 import base64
+import fcntl
 import json
 import zipfile
 
@@ -48,6 +49,7 @@ def write_damaged_backup(directory, path, damaged_name, damage_contents):
     "name",
     [
         "wall-clock-lead",
+        "administrator.json",
         "pending-items.json",
         "early-starts.json",
         "nodes/1/identity.json",
@@ -73,6 +75,32 @@ def test_damaged_network_key_is_neither_backed_up_nor_used(directory, tmp_path):
     run_command(directory, "backup", tmp_path / "backup", expected_error="keys.json is damaged")
     with pytest.raises(InputError, match="its network key does not match"):
         load_mesh(DataDirectory(directory), MeshRequest(None, None, {}, None))
+
+
+def test_damaged_administrator_key_is_neither_backed_up_nor_restored(directory, tmp_path):
+    path = directory / "administrator.json"
+    intact_contents = path.read_bytes()
+    flip_key_bit(path, "key")
+    run_command(directory, "backup", tmp_path / "backup", expected_error=f"{path} is damaged")
+    damaged_contents = path.read_bytes()
+    path.write_bytes(intact_contents)
+    write_damaged_backup(directory, tmp_path / "backup", path.name, lambda _: damaged_contents)
+    run_command(directory, "restore", tmp_path / "backup", expected_error="holds a damaged file")
+    assert path.read_bytes() == intact_contents
+
+
+def test_restore_refuses_to_keep_the_damaged_store_of_a_running_gateway(directory, tmp_path):
+    add_log_row(directory, "monday")
+    run_command(directory, "backup", tmp_path / "backup")
+    path = directory / "gateways" / "log.sqlite"
+    path.write_bytes(erase_later_pages(path.read_bytes()))
+    earlier_tree = read_tree(directory)
+    with path.with_suffix(".lock").open("wb") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        run_command(directory, "restore", tmp_path / "backup", expected_error="stop that gateway")
+    assert read_tree(directory) == earlier_tree
+    run_command(directory, "restore", tmp_path / "backup")
+    assert read_log_rows(directory) == ["monday"]
 
 
 def test_backup_refuses_a_radios_damaged_private_key(tmp_path):

@@ -23,6 +23,7 @@ from cellmesh.live.mesh_directory import (
     KEYS_NAME,
     SCENARIO_NAME,
     TIME_NAME,
+    verify_administrator_file,
     verify_mesh_files,
     verify_restore_complete,
 )
@@ -59,7 +60,8 @@ def create_backup(directory: DataDirectory, path: Path, node_names: Sequence[str
     manifest = directory.read_manifest()
     addresses = resolve_addresses(directory, manifest, node_names)
     if not node_names and directory.radio_path.exists():
-        read_radio(directory)
+        network = read_radio(directory).keys.network
+        verify_administrator_file(directory, network.administrator_public_key)
     if os.path.lexists(path):
         raise InputError(f"{path} exists already; choose another name for the backup")
 

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import msgspec
 
+from cellmesh.client.administrator_file import ADMINISTRATOR_NAME, read_administrator_file
 from cellmesh.client.directory import FORMAT_VERSION, AddedRadio, DataDirectory, Manifest
 from cellmesh.errors import InputError
 from cellmesh.live.added_radios import create_node, derive_node_keys
@@ -264,11 +265,23 @@ def load_mesh(directory: DataDirectory, request: MeshRequest) -> StoredMesh:
 
 
 def verify_mesh_files(directory: DataDirectory) -> None:
-    """Raise `InputError` for a damaged file without which the launcher cannot resume."""
+    """Raise `InputError` for a damaged file that the launcher or a roster change needs."""
     manifest = directory.read_manifest()
     TimeCheckpoint(directory).read_time_us()
     _load_stored_scenario(directory, manifest)
-    _read_keys(directory.path / KEYS_NAME, manifest)
+    keys = _read_keys(directory.path / KEYS_NAME, manifest)
+    administrator_key = _derive_mesh_administrator_key(manifest, keys)
+    verify_administrator_file(directory, derive_public_key(administrator_key))
+
+
+def verify_administrator_file(directory: DataDirectory, public_key: bytes) -> None:
+    """Raise `InputError` if the file exists, and is unreadable or has another key."""
+    path = directory.path / ADMINISTRATOR_NAME
+    if path.exists() and derive_public_key(read_administrator_file(directory).key) != public_key:
+        raise InputError(
+            f"{path} is damaged: its key is not that of this mesh; "
+            "`cellmesh up` writes it into its own data directory if it is missing"
+        )
 
 
 def _load_stored_scenario(directory: DataDirectory, manifest: Manifest) -> Scenario:

@@ -39,7 +39,7 @@ from cellmesh.live.mesh_directory import (
 from cellmesh.live.node_lock import lock_for_restore, open_lock_file
 from cellmesh.live.node_store import is_marked_restored, mark_restored, rebuild_cell_mirror
 from cellmesh.live.recovered_manifest import is_manifest_lost, recover_manifest
-from cellmesh.live.restored_gateways import restore_gateway_files
+from cellmesh.live.restored_gateways import restore_gateway_files, verify_gateway_files_replaceable
 from cellmesh.live.restored_roster import (
     collect_revocations,
     keep_revocations,
@@ -145,6 +145,8 @@ def _run_restore(
     restored_versions = _stage_files(archive, staging, sorted(names.keys() & addresses))
     if is_whole_mesh and KEYS_NAME in archive.header.file_names:
         _verify_staged_mesh(archive, staging)
+    if is_whole_mesh:
+        verify_gateway_files_replaceable(directory, staging)
     versions = collect_revocations(directory, plan.manifest.mesh_id, addresses)
     versions = keep_revocations(directory, staging, versions)
     for address in addresses:

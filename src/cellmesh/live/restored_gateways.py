@@ -8,10 +8,23 @@ import os
 from pathlib import Path
 
 from cellmesh.client.directory import DataDirectory
+from cellmesh.errors import InputError
 from cellmesh.live.backup import GATEWAYS_NAME, is_gateway_file_intact
 from cellmesh.storage.files import create_private_directory, sync_path
 
 _SQLITE_LOG_SUFFIXES = ("-journal", "-wal", "-shm")
+
+
+def verify_gateway_files_replaceable(directory: DataDirectory, staging: DataDirectory) -> None:
+    """Raise `InputError` if a running gateway has a damaged file that the backup would replace."""
+    for source in sorted(staging.path.glob(f"{GATEWAYS_NAME}/*")):
+        target = directory.path / GATEWAYS_NAME / source.name
+        is_in_use = target.exists() and target.stat().st_size and _is_locked(target)
+        if is_in_use and not is_gateway_file_intact(target) and is_gateway_file_intact(source):
+            raise InputError(
+                f"{target} is damaged, and its gateway is running; "
+                "stop that gateway, and run `cellmesh restore` again"
+            )
 
 
 def restore_gateway_files(
