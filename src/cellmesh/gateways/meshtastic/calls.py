@@ -63,8 +63,8 @@ class CallReporter:
         for call_id in later_ids:
             reported.pop(call_id, None)
         if (cell := get_emergency_cell(view)) and cell.value.active and cell.value.call_id:
-            key, order = (view.address, cell.value.call_id), get_version_order(cell.version)
-            self._orders[key] = max(order, self._orders.get(key, order))
+            key, cell_order = (view.address, cell.value.call_id), get_version_order(cell.version)
+            self._orders[key] = max(cell_order, self._orders.get(key, cell_order))
         orders = {call_id: self._orders.get((view.address, call_id)) for call_id in reported}
         calls = [Call(k, reported[k].text, False) for k in list_omitted_call_ids(view, orders)]
         for call in view.calls:  # A node that has lost its disk may list an ended call as active.
