@@ -9,6 +9,7 @@
 | Option | Outcome |
 |---|---|
 | Hold a call until its predecessors have arrived | Rejected. An active call would wait for ended ones, without a bound if only an absent node has them. |
+| Hold it for a bounded time | Measured, not built. After a heal, the log followed a new call by 1 to 11 s in 9 of 20 runs of `crew`, and by 1 and 3 s in 2 of 8 of `district`. Each of those active calls would be that much later, and the order would still fail beyond the bound. |
 | Send the log with each call | Rejected. It has up to 16 texts of 40 bytes, which would precede the call on the air. |
 | No alarm for an overtaken call | Rejected. Nobody at that gateway may have seen it. |
 | Mark it, and sort what can be sorted | Chosen. |

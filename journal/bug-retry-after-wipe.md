@@ -28,5 +28,6 @@ The side files and their tests below were since replaced by [cursors that no dis
   each message: `test_attempt_without_a_response_is_stored_first`. It still goes out twice (`test_pending_request_is_sent_once_across_a_lost_disk`, an expected failure).
   Not sending it would lose a TAK user's alert. Waiting for the node to recover its old messages has no bound, since their only holder may be out of reach.
   Only a reader can drop the copy, and for that the repeat must name the first message's id on the air. That was not built.
+  The text cannot stand in for that id: if only the second of two equal requests was lost with the disk, the reader would drop a message that it never had.
 - **Impossible:** A snapshot from the same boot, before the send. The disk then equals that of a node which crashed
   before it stored the message, and the page has seen the same in both cases.
