@@ -40,7 +40,8 @@ In seed 2000922 the owner had itself heard the deletion, and still moved the pla
 ## A cell that is reused out of range
 
 A wiped radio that created, deleted and again created a place before it met the mesh lost the old place of that cell: each reuse raised the stamp below which the owner moves nothing. A disk that has found the cell empty now keeps the range of its own earlier
-versions there, and still moves a place from below it. In 3,000 random histories with dense wipes, restores and isolation, 114 lost a place before and 54 after. The same 6 revived one, and none got worse. It costs 19 bytes on the disk for each reused cell.
+versions there, and still moves a place from below it. In 3,000 random histories with dense wipes, restores and isolation, 114 lost a place before and 54 after. The same 6 revived one, and none got worse. A model tester then revived a place that the new disk had published under the same id and deleted, two reuses earlier. The cell now also keeps the ids of up to 32 earlier places, and then returns to the old rule.
+It costs up to 180 bytes on the disk for each reused cell.
 We also tried to treat a reuse as an edit, with the last 32 stamps and deleted ids. That lost a place in 53, and in `test_editing_a_restored_place_replaces_no_unseen_one`, so we kept the range.
 Test: `test_unseen_place_outlasts_the_reuse_of_its_cell_in_isolation`.
 

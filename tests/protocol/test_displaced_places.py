@@ -145,11 +145,12 @@ def test_unseen_place_outlasts_the_reuse_of_its_cell_in_isolation(
     assert_places([HAZARD, HELISPOT], ana.restart(), ben)
 
 
-def test_place_that_a_wiped_owner_has_republished_and_deleted_stays_deleted(ana, ben):
+@pytest.mark.parametrize("reuse_count", [0, 1, MAX_SENT_STAMP_COUNT + 2])
+def test_place_that_a_wiped_owner_has_republished_and_deleted_stays_deleted(ana, ben, reuse_count):
     ana.write_status("on scene")
     write_place(ana, 0, HAZARD, ben)
     ana.wipe()
-    for place in (HAZARD, None, HELISPOT):
+    for place in (HAZARD, None, *(SPRING, None) * reuse_count, HELISPOT):
         write_place(ana, 0, place)
     assert_places([HELISPOT], ana, ben)
 

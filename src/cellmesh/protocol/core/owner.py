@@ -61,7 +61,7 @@ from cellmesh.protocol.core.write_times import (
     is_earlier_write,
 )
 from cellmesh.protocol.effects import CellAcknowledged, CellStored
-from cellmesh.protocol.places import DELETED_PLACE, have_same_id
+from cellmesh.protocol.places import DELETED_PLACE, have_same_id, unpack_place
 from cellmesh.protocol.values import PLACE_KINDS
 
 OWN_KEY_PREFIX = "own/"
@@ -100,6 +100,7 @@ class OwnCell(msgspec.Struct, array_like=True):
     later_stamps: tuple[int, ...] = ()  # The last ones that have followed `sent_stamp`.
     # If this disk found the cell empty: the first and last stamp of its earlier places there.
     earlier_stamp_range: tuple[int, int] | None = None
+    earlier_ids: tuple[int, ...] = ()  # Of those places. A lost disk may have had one of them too.
 
 
 def _get_unit_ms(kind: int) -> int:
@@ -115,8 +116,11 @@ def _inherit_place_stamps(own: OwnCell, old: OwnCell | None) -> None:
     if old.seen_stamp is not None and not is_other_place(old.value, own.value):
         own.seen_stamp, own.sent_stamp = old.seen_stamp, old.sent_stamp
         own.later_stamps, own.earlier_stamp_range = old.later_stamps, old.earlier_stamp_range
-    elif old.seen_stamp == 0:  # A lost disk's place may still precede all versions of this disk.
-        own.seen_stamp = 0
+        own.earlier_ids = old.earlier_ids
+    elif old.seen_stamp == 0 and len(old.earlier_ids) < MAX_SENT_STAMP_COUNT:
+        own.seen_stamp = 0  # A lost disk's place may still precede all versions of this disk.
+        place = unpack_place(old.value or old.deleted_value or DELETED_PLACE)
+        own.earlier_ids = (*old.earlier_ids, place.place_id) if place else old.earlier_ids
         first_stamp = old.earlier_stamp_range[0] if old.earlier_stamp_range else old.sent_stamp
         own.earlier_stamp_range = None if first_stamp is None else (first_stamp, old.stamp)
     else:
@@ -272,7 +276,8 @@ class Owner:
             return
         if source.deleted_value and have_same_id(source.deleted_value, value):
             return
-        if _is_of_earlier_place(source, displaced.stamp):
+        is_deleted = (place := unpack_place(value)) and place.place_id in source.earlier_ids
+        if is_deleted or _is_of_earlier_place(source, displaced.stamp):
             return
         is_own = _may_have_sent(source, successor_stamp)
         is_own |= _is_of_earlier_place(source, successor_stamp)
