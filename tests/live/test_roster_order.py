@@ -18,10 +18,12 @@ def test_change_outranks_one_that_the_administrator_has_made_on_a_later_clock(tm
         mesh.run_drill("partition", "ben")
         stored = read_administrator_file(directory)
         with RosterClient(mesh.data_directory, "ana") as ana:
-            stamp = ana.set_radio("cho", channels=["#all"]).stamp
-            assert read_administrator_file(directory).last_stamp == stamp
+            entry = ana.set_radio("cho", channels=["#all"])
+            address, stamp = entry.address, entry.stamp
+            assert read_administrator_file(directory).stamps == {address: stamp}
             # Only the clock of "ana" takes this stamp, so that of "ben" then lags by a day.
-            write_administrator_file(directory, replace(stored, last_stamp=stamp + DAY_MS))
+            write_administrator_file(directory, replace(stored, stamps={address: stamp + DAY_MS}))
+            assert ana.set_radio("ben", channels=["#all"]).stamp < stamp + DAY_MS
             assert ana.set_radio("cho", channels=["#earlier"]).stamp > stamp + DAY_MS
         with RosterClient(mesh.data_directory, "ben") as ben:
             ben.set_radio("cho", channels=["#later"])

@@ -4,6 +4,7 @@ import pytest
 
 from cellmesh.node.writes import RosterWrite
 from cellmesh.protocol.roster_interface import RosterChange
+from cellmesh.protocol.values import WriteRefusedError
 from cellmesh.simulation.administrator import Administrator
 from tests.support.open_bugs import check_limit, expect_miss
 
@@ -56,3 +57,15 @@ def test_change_above_the_stamp_of_a_leading_clock_reaches_a_wiped_radio(start_m
     mesh.advance(300)
     assert {get_entry_fields(mesh, each) for each in NAMES} == {(("later",), ("#later",))}
     assert mesh.finish().violations == []
+
+
+def test_change_that_would_advance_a_key_change_is_refused(start_mesh):
+    mesh = start_mesh(duration_s=1500)
+    leading_stamp = change_roster(mesh, "ana", "earlier").stamp + 86_400_000
+    mesh.apply_action("roster_revoke", ["ana", "ben"])
+    mesh.advance(1)
+    with pytest.raises(WriteRefusedError, match="after the pending change of the network key"):
+        change_roster(mesh, "ana", "later", leading_stamp)
+    assert get_entry_fields(mesh, "ana") == (("earlier",), ("#earlier",))
+    mesh.advance(300)
+    assert change_roster(mesh, "ana", "later", leading_stamp).stamp > leading_stamp

@@ -12,7 +12,7 @@ from cellmesh.errors import InputError
 from cellmesh.storage.files import write_private_file
 from cellmesh.versioned_json import decode_versioned_json
 
-FORMAT_VERSION = 2  # Version 1 lacks `names` and `last_stamp`.
+FORMAT_VERSION = 2  # Version 1 lacks `names` and `stamps`.
 ADMINISTRATOR_NAME = "administrator.json"
 
 
@@ -23,8 +23,8 @@ class AdministratorFile(msgspec.Struct, frozen=True):
     # The address of each name that it has given, by lookup key. Such a node would give one again.
     names: dict[str, int] = {}
     format_version: int = FORMAT_VERSION
-    # Of its last change of a name or channels. A node on a lagging clock would sign a lower one.
-    last_stamp: int = 0
+    # By address: of its last change of that entry. A lagging clock would give a lower one.
+    stamps: dict[int, int] = {}
 
     @property
     def may_have_undone_revocations(self) -> bool:

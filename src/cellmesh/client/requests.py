@@ -161,7 +161,7 @@ class SetRadio(Request, tag="set_radio"):
     name: Name
     roster_name: Name | None = None
     channels: Channels | None = None
-    previous_stamp: Stamp = 0  # The highest `stamp` of an earlier change, through any node.
+    previous_stamp: Stamp = 0  # The `stamp` of this radio's last change, through any node.
 
 
 class RevokeRadio(Request, tag="revoke_radio"):

@@ -69,7 +69,8 @@ class RosterClient(NodeClient):
             )
         )
         try:
-            addition = requests.AddRadio(stored.key, identity, channel_names, stored.last_stamp)
+            stamp = stored.stamps.get(identity.address, 0)
+            addition = requests.AddRadio(stored.key, identity, channel_names, stamp)
             entry = self._send_request(addition, RosterEntry)
         except RequestRefusedError as error:
             if identity.name in earlier_names:
@@ -90,9 +91,8 @@ class RosterClient(NodeClient):
             stored = self._read_current_file()
             if roster_name is not None:
                 self._validate_unused_name(stored, roster_name, name)
-            request = requests.SetRadio(
-                stored.key, name, roster_name, channel_names, stored.last_stamp
-            )
+            stamp = stored.stamps.get(self.get_node(name).address, 0) if stored.stamps else 0
+            request = requests.SetRadio(stored.key, name, roster_name, channel_names, stamp)
             entry = self._send_request(request, RosterEntry)
             action = "changed" if roster_name is None else "renamed"
             self._record_entry(stored, roster_name, entry, action)
@@ -145,8 +145,8 @@ class RosterClient(NodeClient):
         self, stored: AdministratorFile, name: str | None, entry: RosterEntry, action: str
     ) -> None:
         names = stored.names | ({} if name is None else {_get_name_key(name): entry.address})
-        last_stamp = max(stored.last_stamp, entry.stamp)
-        contents = msgspec.structs.replace(stored, names=names, last_stamp=last_stamp)
+        stamps = dict(sorted([*stored.stamps.items(), (entry.address, entry.stamp)]))
+        contents = msgspec.structs.replace(stored, names=names, stamps=stamps)
         self._record_change(contents, entry, action)
 
     def _record_change(self, contents: AdministratorFile, entry: RosterEntry, action: str) -> None:

@@ -69,7 +69,7 @@ def restore_administrator_file(
     if not (newest := restored or current):
         return set()
     files = [each for each in (restored, current) if each and each.key == newest.key]
-    last_stamp = max(each.last_stamp for each in files)
+    stamps = dict(sorted(chain(*(each.stamps.items() for each in files))))
     if any(directory.path.glob(f"nodes/*/{DATABASE_NAME}")):  # Then those decide.
         files = [each for each in files if not each.may_have_undone_revocations]
     elif restored and restored.may_have_undone_revocations:
@@ -77,7 +77,7 @@ def restore_administrator_file(
     covered = collect_addresses(versions)
     addresses = covered.union(chain(*(each.revoked_addresses for each in files)))
     names = restored.names if restored else {}
-    contents = AdministratorFile(newest.key, tuple(sorted(addresses)), names, last_stamp=last_stamp)
+    contents = AdministratorFile(newest.key, tuple(sorted(addresses)), names, stamps=stamps)
     write_administrator_file(directory, contents)
     # Each lists its own radio first, and all others that fit. It is in force at any time.
     stamp, missing = MIN_CLOCK_US // MILLISECOND_US, sorted(addresses - covered)

@@ -20,7 +20,7 @@ class RosterChange:
     channels: tuple[str, ...] | None = None
     # Makes it a revocation: `address`, and those revoked earlier, which the node may not know.
     revoked: tuple[int, ...] = ()
-    previous_stamp: int = 0  # Of the administrator's last entry, which the node may not know.
+    previous_stamp: int = 0  # Of the last change of this entry, which the node may not know.
 
 
 class RosterEntry(NamedTuple):

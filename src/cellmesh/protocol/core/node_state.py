@@ -227,6 +227,7 @@ class NodeState:
         cell = self.roster.sign_change(change, now_us)
         previous_us = change.previous_stamp * MILLISECOND_US
         if previous_us > now_us + self.clock.offset_us + WALL_MARGIN_US:
+            self.roster.validate_clock_jump(previous_us, now_us)
             self.note_clock(previous_us, now_us)
         self._merge_signed_cell(cell, now_us, now_us, True)
         return self.roster.view_entry(change.address)

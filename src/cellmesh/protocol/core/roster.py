@@ -72,6 +72,15 @@ class Roster:
         if not self._clock.is_set:
             raise WriteRefusedError("the node has just booted and has no mesh clock yet; try again")
 
+    def validate_clock_jump(self, mesh_us: int, now_us: int) -> None:
+        """Raises `WriteRefusedError` if a jump would change the key before a revocation spreads."""
+        lag_us = mesh_us - now_us - self._clock.offset_us
+        if any(each.start_us > now_us + self._clock.offset_us for each in self.key_periods):
+            raise WriteRefusedError(
+                f"this radio's last change was signed on a clock that is {lag_us // SECOND_US} s "
+                "ahead; repeat this one after the pending change of the network key"
+            )
+
     def sign_change(self, change: RosterChange, now_us: int) -> Cell:
         """Return the cell for `merge_cell`. Raises `WriteRefusedError`."""
         key, address = change.administrator_key, change.address
