@@ -8,6 +8,8 @@
 - **Tried:** A repeat for each neighbour that a new relay first hears. In 48 small seeds the calls arrived sooner, but 1,719 deliveries were missing at the end instead of 1,262, and more in each of the 7 seeds that differed.
   With one send instead of two, a new radio missed it in 2 of 9 meshes. At first the repeats also took the last turns of stopping relays, so they now wait for new shutdown notices.
   We took that for the cause of 27 late gone reports after a joint stop in seed 4320452 with `--fire-day --season`, but those remain. With four other random streams it has 1 without the rule and 2 with it.
+- **Result:** 46 fresh small seeds of chains, canyons and meshes without repeaters, before the wait for shutdown notices. Copies of a call that arrived later were missing 103, 60, 24 and 17 times at 30, 90, 180 and 300 s after the faults' end without the rule,
+  and 64, 30, 0 and 0 times with it. Undelivered messages were 94 and 76. Seeds with a stuck copy were 13 and 15, and with slow or no convergence 10 and 14; the sample cannot tell that from chance.
 - **Cost:** up to two more sends of each active call by each such relay, and two in each catch-up time while neighbours keep returning. Nothing without an active call.
 - **Still open:** Among many relays, under a duty cycle limit, or if both sends are lost, the call still waits for repair.
 - **Tests:** tests/protocol/test_call_repeats.py.
