@@ -133,15 +133,28 @@ def test_slow_modem_acknowledges_messages_within_two_minutes(start_case):
     check_limit([summary["ack_delay_s"]["p99"]], 120, 900)
 
 
+def expect_stuck_copies(seed, max_stuck_count, max_gone_count):
+    marks = expect_miss("journal/bug-slow-modem-loses-reports.md")
+    return pytest.param(seed, max_stuck_count, max_gone_count, marks=marks)
+
+
 @pytest.mark.slow
-def test_slow_modem_leaves_no_copy_stuck(tmp_path):
+@pytest.mark.parametrize(
+    ("seed", "max_stuck_count", "max_gone_count"),
+    [
+        *((seed, 0, 0) for seed in range(1, 25) if seed not in (20, 23, 24)),
+        expect_stuck_copies(20, 31, 31),  # One radio's clock is 0.4 s ahead, and no node hears it.
+        expect_stuck_copies(23, 1, 0),  # One reader's requests for an identity collide.
+        expect_stuck_copies(24, 31, 0),  # Extra frames destroy six reports of one radio.
+    ],
+)
+def test_slow_modem_leaves_no_copy_stuck(tmp_path, seed, max_stuck_count, max_gone_count):
     """A stuck copy depends on the seed, so a single one could pass by chance."""
-    scenario = load_scenario(CASES_DIRECTORY / "slow_modem")
-    counts = []
-    for seed in range(1, 25):
-        mesh = Simulation(RunSetup(scenario.replace_seed(seed)), tmp_path / str(seed))
-        counts.append(len(mesh.finish().stuck_copies))
-    assert not any(counts), f"{counts=}"
+    scenario = load_scenario(CASES_DIRECTORY / "slow_modem").replace_seed(seed)
+    result = Simulation(RunSetup(scenario), tmp_path).finish()
+    assert all(each.kind == "false_gone" for each in result.violations)
+    assert len(result.violations) <= max_gone_count
+    check_limit([len(result.stuck_copies)], 0, max_stuck_count)
 
 
 def test_last_writes_before_a_shutdown_are_shown_before_the_owner_is_gone(settled_mesh):

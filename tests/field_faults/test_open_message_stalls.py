@@ -1,5 +1,6 @@
 """Expected failures in which records stall. journal/open-message-bugs.md has the causes."""
 
+import re
 from collections import Counter
 
 import pytest
@@ -13,13 +14,26 @@ from tests.field_faults.test_cases import CASES_DIRECTORY
 from tests.support.open_bugs import check_limit, expect_miss
 
 pytestmark = [pytest.mark.slow, expect_miss("journal/open-message-bugs.md")]
+MESSAGE_PATTERN = re.compile(r" at (\S+, owner \S+): message\(session_id=\d+ number=(\d+)")
+
+
+def list_messages(findings, kind):
+    """Return the reader and the sender, and the message's number, of each finding of `kind`."""
+    matches = (MESSAGE_PATTERN.search(each.description) for each in findings if each.kind == kind)
+    return [(each[1], int(each[2])) for each in matches]
 
 
 def check_soak_seed(seed, max_counts):
-    """Only the kinds of wrong answers in `max_counts` may occur, and at most so often."""
+    """Only the kinds of wrong answers in `max_counts` may occur, and at most so often.
+
+    A reader may withhold only a message that waits for a stalled one of the same sender.
+    """
     outcome = evaluate_case(CaseKey(seed, is_fire_day=True, has_roster_changes=True))
     counts = Counter(each.kind for each in outcome.findings if each.kind not in TIMING_KINDS)
     assert counts <= Counter(max_counts)
+    stalled = list_messages(outcome.findings, "message_stalled")
+    for pair, number in list_messages(outcome.findings, "held_message_withheld"):
+        assert any(x == pair and earlier < number for x, earlier in stalled), f"{pair=} {number=}"
     check_limit([counts.total()], 0, sum(max_counts.values()))
 
 
@@ -28,7 +42,8 @@ def test_only_repeater_repairs_old_messages_beside_new_ones():
 
 
 def test_messages_and_a_revocation_cross_a_repeater_link_with_collisions():
-    check_soak_seed(9102990, {"message_stalled": 210, "false_gone": 60, "gone_while_connected": 60})
+    max_counts = {"message_stalled": 210, "false_gone": 60, "gone_while_connected": 60}
+    check_soak_seed(9102990, max_counts | {"held_message_withheld": 30})
 
 
 def test_slow_modem_repeats_a_lost_report_within_fifteen_minutes(tmp_path):
