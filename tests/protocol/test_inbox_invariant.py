@@ -212,12 +212,25 @@ def test_gap_from_number_zero_lets_no_message_of_another_disk_skip_its_predecess
     ana.restart(snapshot)
     ben.merge_records([ana.send_message("#all", f"new {number}") for number in (2, 3, 4)][-1])
     assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S) == ["gap 0-3", "new 4"]
-    entries = ben.deliver_records(*lost[1:])
-    assert entries == ["lost 3 (late)", "reset"]
+    assert ben.deliver_records(*lost[1:]) == ["reset"]
     assert 2 in ben.state.list_missing_messages(ana.address, False)[0].numbers
     entries = ben.deliver_records(*lost[:is_found]) + ben.wait_with_relay(ridge, GAP_TIMEOUT_S)
-    first_entries = ["lost 2 (late)", "gap 0-1"] if is_found else ["gap 0-2"]
-    assert entries == [*first_entries, "lost 4 (order unknown)"]
+    first_entries = ["gap 0-1", "lost 2 (order unknown)"] if is_found else ["gap 0-2"]
+    assert entries == [*first_entries, "lost 3 (order unknown)", "lost 4 (order unknown)"]
+
+
+def test_gap_for_a_recovered_message_reorders_none_of_the_restored_disk(ana, ben, ridge):
+    ben.deliver_records(ana.send_message("#all", "common"))
+    snapshot = ana.take_snapshot()
+    ana.restart()
+    *_, recovered = (ana.send_message("cho", "lost") for _ in range(2))
+    ana.restart(snapshot)
+    earlier = [ana.send_message("#all", text) for text in "abc"]
+    ana.restart().merge_records(recovered)
+    ben.merge_records(ana.send_message("#all", "d"))
+    assert ben.wait_with_relay(ridge, GAP_TIMEOUT_S, [ana]) == ["reset", "gap 0-3"]
+    entries = ben.deliver_records(*reversed(earlier))
+    assert [each.split()[0] for each in entries if each != "reset"] == list("abcd")
 
 
 @expect_miss("journal/bug-unmarked-message-out-of-order.md")

@@ -486,7 +486,8 @@ class Inbox:
             has_delivery = message.owner in self._delivered_ids.senders
             # A notice from number 0 includes the earlier sessions, also those of a lost disk.
             is_noticed = bool(cursor.reset_sessions) and any(
-                not gap.is_exact and gap.chain_id != message.chain_id
+                gap.includes_message(message)
+                or (not gap.is_exact and gap.chain_id != message.chain_id)
                 for gap in cursor.gaps
                 if message.stamp <= gap.max_stamp
             )
@@ -579,11 +580,7 @@ class Inbox:
             for each in self._store.list_messages(sender)
             if self.is_addressed(each)
             and each.key not in self._delivered_ids
-            and (
-                each.link not in ring
-                or self._has_passed(cursor, each)
-                or any(gap.includes_message(each) for gap in cursor.gaps)
-            )
+            and (each.link not in ring or self._has_passed(cursor, each))
         ]
         for message in sorted(due_messages, key=_get_rank):
             if (text := self._open_text(message)) is not None:
