@@ -100,6 +100,7 @@ class Presence:
         self._durations_us: dict[int, int] = dict(context.load_record(SILENCES_KEY, ()))
         self._has_restarted = bool(context.load_record(CLOCK_KEY, None))
         self._boot_durations_us = dict(self._durations_us)
+        self._min_timeout_us = 0  # No stored timeout ends before this.
         self.note_downtime(catch_up_us)
         self.next_review_us = SILENCE_STORE_INTERVAL_US
         for address in sorted(self._gone):
@@ -347,6 +348,9 @@ class Presence:
         return cell.stamp * MILLISECOND_US - written_us
 
     def _set_evidence(self, address: int, time_us: int, now_us: int) -> None:
+        if self.heard_us[address] == DISTANT_PAST_US:
+            # The node is still catching up. That takes many minutes if all nodes have restarted.
+            self._min_timeout_us = min(now_us + MAX_CONTACT_GAP_US, GONE_TIMEOUT_US)
         if time_us - self.heard_us[address] > self.catch_up_us:
             self.returned_us[address] = now_us
         self.heard_us[address] = time_us
@@ -504,6 +508,9 @@ class Presence:
         heard_us, start_us = self.heard_us[address], self._silences_us.get(address, 0)
         return heard_us if heard_us > start_us else start_us  # `max` takes five times as long.
 
+    def _get_timeout_us(self, address: int) -> int:
+        return max(self._get_silence_start_us(address) + GONE_TIMEOUT_US, self._min_timeout_us)
+
     def _get_end(self, address: int) -> Cell | None:
         return self._ends.get_end(address, self.heard_us[address], address in self._gone)
 
@@ -518,7 +525,7 @@ class Presence:
             return
         self._ends.note_evidence(address, heard_us := self.heard_us[address])
         end = self._get_end(address)
-        deadline_us = self._get_silence_start_us(address) + GONE_TIMEOUT_US
+        deadline_us = self._get_timeout_us(address)
         is_live = now_us < heard_us + GONE_TIMEOUT_US
         # Repair may bring an old end before the evidence of its owner's next boot.
         received_us = self._ends.received_us.get(address, 0)
@@ -548,7 +555,7 @@ class Presence:
                 self._set_gone(address, False)
             if self._vouched_masks[address] != ALL_KINDS_MASK:
                 self._show_proven_cells(address, end is not None, now_us)
-            if (timeout_us := self._get_silence_start_us(address) + GONE_TIMEOUT_US) < deadline_us:
+            if (timeout_us := self._get_timeout_us(address)) < deadline_us:
                 deadline_us = timeout_us
         if now_us >= deadline_us or not is_live:
             self._is_live[address] = False
