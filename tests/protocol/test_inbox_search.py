@@ -15,7 +15,6 @@ from cellmesh.protocol.signatures import derive_administrator_key
 from tests.support.protocol_stack import ProtocolStack, Timeline
 from tests.support.ring_size import set_ring_size
 
-RING_SIZE = 4
 RECIPIENTS = ("#all", "#all", "#all", "#crew", "#crew", "cho", "ridge")
 PROVISIONED_RECIPIENTS = ("#all", "cho")  # Those of the reader, which may join "#crew".
 WALL_CLOCK_ERRORS_S = (0, 0, None, -3600, 3600)
@@ -23,8 +22,9 @@ READER_COUNT = 10  # For each history of the sender.
 
 
 class SenderHistory:
-    def __init__(self, provisionings, rng, has_lost_disk):
+    def __init__(self, provisionings, rng, has_lost_disk, ring_size):
         self.rng = rng
+        self.ring_size = ring_size
         self.node = ProtocolStack(provisionings["ana"], Timeline(), rng.random())
         self.messages = []  # In send order. The text is the index.
         self.recipients = []
@@ -48,7 +48,7 @@ class SenderHistory:
             self.node.timeline.advance(self.rng.choice((1, 7, 31)))
 
     def send_messages(self):
-        for _ in range(self.rng.choice((1, 1, 2, RING_SIZE))):
+        for _ in range(self.rng.choice((1, 1, 2, self.ring_size))):
             self.recipients.append(recipient := self.rng.choice(RECIPIENTS))
             index = len(self.messages)
             self.messages.append(self.node.send_acknowledged_message(recipient, str(index)))
@@ -140,21 +140,22 @@ def check_delivery(sender, earlier_entries, event):
 
 
 @pytest.mark.parametrize(
-    "seeds",
+    ("ring_size", "seeds"),
     [
-        range(100),
-        (405, 1513, 1880, 5332, 8902, 9845),
-        pytest.param(range(100, 2000), marks=pytest.mark.slow),
+        (4, range(100)),
+        (4, (405, 1513, 1880, 5332, 8902, 9845)),
+        (6, (20072,)),
+        pytest.param(4, range(100, 2000), marks=pytest.mark.slow),
     ],
     ids=str,
 )
 @pytest.mark.parametrize("has_lost_disk", [False, True])
 def test_reader_skips_no_message_without_a_notice_and_reorders_none_without_a_mark(
-    provisionings, monkeypatch, has_lost_disk, seeds
+    provisionings, monkeypatch, has_lost_disk, ring_size, seeds
 ):
-    set_ring_size(monkeypatch, RING_SIZE)
+    set_ring_size(monkeypatch, ring_size)
     for seed in seeds:
-        sender = SenderHistory(provisionings, random.Random(seed), has_lost_disk)
+        sender = SenderHistory(provisionings, random.Random(seed), has_lost_disk, ring_size)
         for _ in range(READER_COUNT if sender.updates else 0):
             entries = read_inbox(provisionings, sender)
             try:
