@@ -6,7 +6,7 @@
 - **Fix:** An earlier session of one disk ends below the gap's last number and stamp. A session that does not is of another disk, and the gap passes none of its messages. Those in the gap's range wait for their links too, and are marked "order unknown".
 - **Wrong guesses:** Delivering those at once, marked late, as before. The fault search then showed two of a running disk in the wrong order, after a gap for a recovered message (seed 4100400,
   `test_gap_for_a_recovered_message_reorders_none_of_the_restored_disk`). Comparing only the numbers. A lost disk that had sent less, on a clock that was ahead, still skipped one (seed 5332).
-- **The same assumption** shortened a notice that was split at a delivered message: its lower part ended at the last number that had passed, which was another disk's. It now goes down to 0 (seed 20072, with a ring of 6).
+- **The same assumption** shortened a notice that was split at a delivered message: its lower part ended at the last number that had passed, which was another disk's. It now goes down to 0 after a fork, or if the session has a lower delivery (seeds 20072 and 32483, with a ring of 6).
 - **Cost:** that disk's later messages wait for its missing ones, as any others do. No frame changes without a rollback.
 - **Test:** `test_gap_from_number_zero_lets_no_message_of_another_disk_skip_its_predecessor`.
 

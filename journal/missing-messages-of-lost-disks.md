@@ -36,3 +36,15 @@ Its first two versions, which mixed all actions of three nodes at random, found 
 | `avoidable_gap_notice` | 3000409 | After a night off and three revocations, the reader accepted no frame for over 15 minutes, and gave up as if no node were in range |
 
 **Wrong guess:** that a relay's answer with only a header withdraws a radio's offer of the body. A header is no echo of a body.
+
+## Fresh seeds
+
+518 meshes of up to 12 nodes from seed 4100000, outside duty limits, two thirds with `--fire-day --roster --season`. The later code has the first of these fixes, and other changes of the same day.
+
+| Code | Failed | `loss_without_gap_notice` | `message_reordered` | `avoidable_gap_notice` |
+|---|---|---|---|---|
+| Before | 34 | 1 | 0 | 2 |
+| After | 27 | 1 | 1 | 0 |
+
+That is too few to show a gain. Both later findings were real, and are fixed: [a revoked sender's loss](bug-revoked-sender-gives-false-reset.md) and [an order beside a gap](bug-gap-from-zero-covers-another-disk.md).
+The search of one reader's inputs was still finding one failure in about 7,000 histories when we stopped, each with a rollback and a joined channel.

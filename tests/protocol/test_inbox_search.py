@@ -144,7 +144,7 @@ def check_delivery(sender, earlier_entries, event):
     [
         (4, range(100)),
         (4, (405, 1513, 1880, 5332, 8902, 9845)),
-        (6, (20072,)),
+        (6, (20072, 32483)),
         pytest.param(4, range(100, 2000), marks=pytest.mark.slow),
     ],
     ids=str,

@@ -360,9 +360,11 @@ class Inbox:
         name, first_number = self._directory.get_name(sender), (gap.after_number + 1) * gap.is_exact
         # A retained message of a channel that this reader has joined is delivered before it passes.
         last_number, notices = gap.last_number, []
-        # If the session has a delivery below the gap, it does not continue the tip's numbers.
+        # After a fork, or with a delivery below the gap, the session need not continue the tip.
         first_key = (sender, gap.session_id, gap.after_number + 1)
-        is_beside_tip = not gap.is_exact and self._delivered_ids.find_previous_number(first_key)
+        is_beside_tip = not gap.is_exact and (
+            cursor.is_forked or self._delivered_ids.find_previous_number(first_key)
+        )
         while last_number > (0 if is_beside_tip else gap.after_number):
             key = (sender, gap.session_id, last_number + 1)
             delivered_number = self._delivered_ids.find_previous_number(key)
