@@ -55,3 +55,10 @@ def test_slow_modem_repeats_a_lost_report_within_fifteen_minutes(tmp_path):
         assert all(each.kind == "false_gone" for each in result.violations)
         counts += (len(result.stuck_copies), len(result.violations))
     check_limit(counts, 0, len(scenario.nodes) - 1)
+
+
+def test_rows_cross_a_chain_beside_a_backlog():
+    """The cause is in journal/stalls-by-cause.md: answers and summaries fill the turns."""
+    findings = evaluate_case(CaseKey(3002506, is_fire_day=True, has_roster_changes=True)).findings
+    assert all(each.kind in TIMING_KINDS for each in findings)
+    check_limit([sum(each.kind == "stuck_copy" for each in findings)], 0, 50)
