@@ -2,7 +2,8 @@
 
 import pytest
 
-from cellmesh.node.writes import RosterWrite
+from cellmesh.node.writes import RosterWrite, StatusWrite
+from cellmesh.protocol.core.records import STATUS
 from cellmesh.protocol.roster_interface import RosterChange
 from cellmesh.protocol.values import WriteRefusedError
 from cellmesh.simulation.administrator import Administrator
@@ -69,3 +70,24 @@ def test_change_that_would_advance_a_key_change_is_refused(start_mesh):
     assert get_entry_fields(mesh, "ana") == (("earlier",), ("#earlier",))
     mesh.advance(300)
     assert change_roster(mesh, "ana", "later", leading_stamp).stamp > leading_stamp
+
+
+def test_change_does_not_date_the_later_writes_of_an_undated_clock(start_mesh):
+    mesh = start_mesh(duration_s=1500)
+    stamp = change_roster(mesh, "ana", "earlier").stamp
+    mesh.advance(300)
+    mesh.write_cell("ben", StatusWrite("earlier"))
+    mesh.advance(60)
+    for action in ("crash", "wipe", "clock_unset", "partition", "start"):
+        mesh.apply_action(action, ["ben", "cho"])
+    mesh.advance(90)
+    change_roster(mesh, "ben", "later", stamp)
+    mesh.advance(30)
+    mesh.write_cell("ben", StatusWrite("later"))
+    mesh.advance(60)
+    for action in ("crash", "start"):
+        mesh.apply_action(action, ["ben"])
+    mesh.apply_action("heal")
+    mesh.advance(400)
+    assert mesh.read_cell("ana", "ben", STATUS).value == "later"
+    assert {get_entry_fields(mesh, each) for each in NAMES} == {(("later",), ("#later",))}

@@ -21,7 +21,7 @@ from typing import Any, cast
 from cellmesh.protocol.context import DISTANT_PAST_US, NEVER_US, NodeContext
 from cellmesh.protocol.core.attachments import list_message_attachments
 from cellmesh.protocol.core.call_log import CallLogs
-from cellmesh.protocol.core.clock import MILLISECOND_US, WALL_MARGIN_US, MeshClock
+from cellmesh.protocol.core.clock import MAX_UNDATED_US, MILLISECOND_US, WALL_MARGIN_US, MeshClock
 from cellmesh.protocol.core.columns import iterate_column
 from cellmesh.protocol.core.confirmations import ConfirmedSets
 from cellmesh.protocol.core.directory import BodyCodec, Directory
@@ -223,10 +223,14 @@ class NodeState:
         return message.id
 
     def change_roster(self, change: RosterChange, now_us: int) -> RosterEntry:
-        """Repair finds no record of the future, so a lagging clock takes `previous_stamp`."""
+        """Repair finds no record of the future, so a lagging clock takes `previous_stamp`.
+
+        An undated one does not, because its later stamps would pass for old dates.
+        """
         cell = self.roster.sign_change(change, now_us)
         previous_us = change.previous_stamp * MILLISECOND_US
-        if previous_us > now_us + self.clock.offset_us + WALL_MARGIN_US:
+        mesh_us = now_us + self.clock.offset_us
+        if previous_us > mesh_us + WALL_MARGIN_US and not mesh_us < MAX_UNDATED_US <= previous_us:
             self.roster.validate_clock_jump(previous_us, now_us)
             self.note_clock(previous_us, now_us)
         self._merge_signed_cell(cell, now_us, now_us, True)
