@@ -13,8 +13,10 @@
 | Copy calls at once, on any link | Rejected. A fast link would carry each call twice. |
 | Let an urgent message overtake its sender's earlier ones | Rejected. "Evacuate" would precede "Hold your position". |
 
-- **Cost:** On a slow link, TAK gets an expedited call twice under one UID, and up to 25 of its sender's earlier chats again. A TAK batch needs a round trip for every 50 events.
+- **Cost:** On a slow link, TAK gets an expedited call, and what precedes it, twice under the same IDs. A TAK batch needs a round trip for every 50 events.
   A user whose stored report the gateway has yet to read gets no receipt request, and so the alert once more.
 - **Limits:** An urgent message follows all of its sender's messages that the server has never had. At a gateway's first start, 250 of them took 26 s for TAK and 11 s for MQTT.
-  A TAK user who lacks over 25 of that sender's chats gets the older ones afterwards.
-- **Test:** `test_call_overtakes_a_stalled_tak_batch`, `test_call_overtakes_a_slow_mqtt_batch`.
+  For TAK, it also follows those that a running or waiting replay has of that sender.
+- **Two mistakes of the first version,** found by a model tester: A new alert overtook the end of its radio's last call, so "has ended" was the last chat during an active call.
+  And only 25 of a sender's replayed chats preceded its urgent one, so a joining user got 60 older ones afterwards. Both now go with the call.
+- **Test:** `tests/gateways/test_calls_on_slow_links.py`.

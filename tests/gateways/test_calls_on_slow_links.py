@@ -13,6 +13,7 @@ from tests.support.live_mesh import wait_until
 from tests.support.scripted_servers import ScriptedBroker, ScriptedTakServer
 from tests.support.servers import BridgeGateway
 from tests.support.stub_node import add_emergency, create_view
+from tests.support.tak_user import format_event
 
 
 class StallingTakServer(ScriptedTakServer):
@@ -95,6 +96,39 @@ def test_call_overtakes_a_stalled_tak_batch(stub_node, answered_chat_count):
         server.wait_for_chat(f"chat {HISTORY_SIZE - 1};")
         server.wait_for_chat("has ended")
         assert server.list_alert_types()[-1] == CANCEL_TYPE
+
+
+def test_end_of_a_call_precedes_the_next_call_in_a_stalled_tak_batch(stub_node):
+    stub_node.set_view(add_emergency(stub_node.views[1], 1, "first"))
+    with (
+        StallingTakServer(StallingTakServer.list_alert_types) as server,
+        BridgeGateway("tak", stub_node.data_directory, "base", server.url),
+    ):
+        server.accept_connection()
+        wait_until(lambda: server.held_pongs)
+        stub_node.set_view(add_emergency(stub_node.views[1], 2, "", active=False))
+        stub_node.set_view(add_emergency(stub_node.views[1], 3, "second"))
+        wait_until(lambda: server.list_alert_types().count(ALERT_TYPE) > 1)
+        assert server.list_alert_types()[:3] == [ALERT_TYPE, CANCEL_TYPE, ALERT_TYPE]
+
+
+def test_urgent_message_follows_all_that_a_stalled_replay_has_of_its_sender(stub_node):
+    texts = [f"chat {index};" for index in range(200)]
+    for text in texts:
+        stub_node.deliver_message(2, "#all", text)
+    with (
+        StallingTakServer(lambda x: x.list_chat_texts().count(texts[0]) > 1) as server,
+        BridgeGateway("tak", stub_node.data_directory, "base", server.url),
+    ):
+        server.accept_connection()
+        server.wait_for_chat(texts[-1])
+        contact = '<contact callsign="Dana" endpoint="*:-1:stcp"/>'
+        server.send_events(format_event("uid", "a-f-G-U-C", contact))
+        wait_until(lambda: server.held_pongs)
+        stub_node.deliver_message(2, "#all", "evacuate", urgent=True)
+        server.wait_for_chat("evacuate")
+        *replayed_texts, last_text = server.list_chat_texts()[len(texts) :]
+        assert (list(dict.fromkeys(replayed_texts)), last_text) == (texts, "[URGENT] evacuate")
 
 
 def test_call_overtakes_a_slow_mqtt_batch(stub_node):

@@ -1,5 +1,7 @@
 """A position report that has waited on its way to the gateway proves no connection."""
 
+from types import SimpleNamespace
+
 import pytest
 from lxml import etree
 from msgspec.structs import replace
@@ -81,3 +83,17 @@ def test_user_who_leaves_after_each_report_gets_a_missed_alert(bridge, has_sent_
     alert_count = connection.report_position(has_receipt=True)
     assert connection.report_position() == 0
     check_limit([1 - alert_count], promised=0, tolerated=1)
+
+
+def test_repeats_wait_for_a_receipt_that_may_be_on_its_way(bridge, monkeypatch):
+    clock = SimpleNamespace(now_s=0, monotonic=lambda: clock.now_s, time=lambda: clock.now_s)
+    monkeypatch.setattr("cellmesh.gateways.tak.missed_alerts.time", clock)
+    connection = Connection(bridge)
+    connection.report_position()
+    connection.broadcast_call(ENDED_CALL, has_receipt=True)
+    connection.broadcast_call(replace(ENDED_CALL, call_id="7-2"))
+    repeat_times_s = []
+    for now_s in range(0, 600, 3):
+        clock.now_s = now_s
+        repeat_times_s += [now_s] * connection.report_position()
+    assert repeat_times_s == [0, 60, 180, 420]

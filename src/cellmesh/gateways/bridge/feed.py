@@ -148,26 +148,30 @@ class Feed:
             alerts = self.list_items(Alert)
             return sort_calls(x for x in alerts if not (self.is_shown(x) or x.is_converted))
 
+    def add_preceding_alerts(self, new_alerts: list[Alert]) -> list[Alert]:
+        """Add their radios' changed alerts and last other one, whose end may not have been sent."""
+        new_keys, addresses = {x.key for x in new_alerts}, {x.address for x in new_alerts}
+        with self.lock:
+            alerts = sort_calls(x for x in self.list_items(Alert) if x.address in addresses)
+            last_keys = {x.address: x.key for x in alerts if x.key not in new_keys}
+            keys = new_keys | set(last_keys.values())
+            return [x for x in alerts if x.key in keys or x.key in self._changes]
+
     def list_urgent_entries(
-        self, skipped_keys: Container[str], max_repeat_count: int = 0
+        self, skipped_keys: Container[str], repeated_keys: Container[str] = ()
     ) -> list[Entry]:
         """Return the urgent messages that are not forwarded, each after its sender's earlier ones.
 
-        Of a sender's forwarded entries, the result has the newest `max_repeat_count`.
+        Of a sender's forwarded entries, the result has only those in `repeated_keys`.
         """
-        repeat_counts: dict[int, int] = {}  # By the address of each urgent message's sender.
-        entries = []
+        addresses, entries = set(), []  # The addresses of the urgent messages' senders.
         with self.lock:
             for entry in reversed(self.list_items(Entry)):
-                item, address = entry.inbox_item, entry.inbox_item.sender_address
-                if entry.key in skipped_keys:
-                    continue
-                if self.is_forwarded(entry):
-                    if repeat_counts.get(address, max_repeat_count) < max_repeat_count:
-                        repeat_counts[address] += 1
-                        entries.append(entry)
-                elif address in repeat_counts or (isinstance(item, InboxMessage) and item.urgent):
-                    repeat_counts.setdefault(address, 0)
+                item = entry.inbox_item
+                is_new = not (entry.key in skipped_keys or self.is_forwarded(entry))
+                if is_new and isinstance(item, InboxMessage) and item.urgent:
+                    addresses.add(item.sender_address)
+                if item.sender_address in addresses and (is_new or entry.key in repeated_keys):
                     entries.append(entry)
         return entries[::-1]
 

@@ -84,6 +84,7 @@ class TakSession:
         self._refresh_time_s = -math.inf
         self._min_refresh_time_s = -math.inf  # Of one for a new user.
         self._written_keys: set[str] = set()  # Of the alerts and entries that await confirmation.
+        self._unsent_keys: set[str] = set()  # Of the items in the rest of the batch.
         self._call_check_time_s = math.inf  # It is finite while a batch is being sent.
 
     async def run(self, outage_log: OutageLog) -> None:
@@ -176,6 +177,7 @@ class TakSession:
             self._feed.record_shown(items)
 
         self._call_check_time_s = time.monotonic() + CALL_CHECK_INTERVAL_S
+        self._unsent_keys = {item.key for item in due_items}
         end_index = max(WINDOW_SIZE, sum(isinstance(item, Alert) for item in due_items))
         events = first_events + self._encode_items(due_items[:end_index], status)
         alerts = [item for item in items if isinstance(item, Alert)]  # The first pong covers them.
@@ -194,9 +196,11 @@ class TakSession:
             if time.monotonic() < self._call_check_time_s:
                 continue
             self._write_missed_alerts()
+            new_alerts = list(filter(self._is_new_alert, self._feed.list_new_alerts()))
+            repeated_keys = self._unsent_keys | self._replay_log.get_waiting_keys()
             items: list[Item] = [
-                *(each for each in self._feed.list_new_alerts() if self._is_new_alert(each)),
-                *self._feed.list_urgent_entries(self._written_keys, WINDOW_SIZE),
+                *self._feed.add_preceding_alerts(new_alerts),
+                *self._feed.list_urgent_entries(self._written_keys, repeated_keys),
             ]
             if items:
                 events, ping = self._encode_items(items, None), self._encoder.encode_ping()
@@ -249,6 +253,7 @@ class TakSession:
 
     def _encode_items(self, items: list[Item], status: NodeStatus | None) -> list[bytes]:
         """Write the result at once: later calls rely on the server getting it first."""
+        self._unsent_keys.difference_update(item.key for item in items)
         return [self._encode_item(item, status) for item in items]
 
     def _encode_item(self, item: Item, status: NodeStatus | None) -> bytes:

@@ -2,7 +2,7 @@
 
 A replay has only the last state of a call, which is no alert once the call has ended.
 An alert has no receipt, but a direct chat has. So one follows each alert. A user whose client has
-ever confirmed one gets the alert after each report until it confirms. Any other gets one repeat.
+ever confirmed one gets repeats until it confirms, at intervals that double. Any other gets one.
 """
 
 import time
@@ -13,6 +13,9 @@ from cellmesh.gateways.bridge.feed import Feed
 from cellmesh.gateways.bridge.items import Alert, NodeStatus, UserAlerts
 from cellmesh.gateways.presentation import sort_calls
 from cellmesh.gateways.tak.events import EventEncoder
+
+# A receipt may wait this long behind a history on the user's link: 0.4 MB at 64 kbit/s.
+FIRST_REPEAT_INTERVAL_S = 60
 
 
 class MissedAlerts:
@@ -27,6 +30,8 @@ class MissedAlerts:
         self._known_callsigns: dict[str, str] = {}  # By UID, of all users who have reported.
         # By UID, and by the chat's message ID: the key of the alert that its receipt proves.
         self._awaited_receipts: dict[str, dict[str, str]] = {}
+        # By UID and alert key, until the receipt: the number of repeats, and the time of the last.
+        self._repeats: dict[tuple[str, str], tuple[int, float]] = {}
 
     def encode_receipt_requests(self, alert: Alert) -> bytes:
         """Send the result just after the first broadcast of `alert`."""
@@ -36,6 +41,7 @@ class MissedAlerts:
         for uid, alert_keys in self._awaited_receipts.items():
             if (key := alert_keys.pop(message_id, None)) and (record := self._get_record(uid)):
                 self._add_keys(replace(record, sends_receipts=True), {key})
+                self._repeats.pop((uid, key), None)
 
     def record_report(self, uid: str, callsign: str, is_live: bool) -> bool:
         """Return whether `take_events` has work for it.
@@ -66,14 +72,7 @@ class MissedAlerts:
             self._add_keys(record, {alert.key for alert in alerts if alert.is_dismissed} & keys)
             for alert in alerts:
                 if alert.key in keys and not (alert.key in record.alert_keys or alert.is_dismissed):
-                    callsign, last_key = self._known_callsigns[uid], last_keys[alert.address]
-                    # A client keeps one chat for each ID, and need not confirm it twice.
-                    suffix = f"/{time.time()}" if record.sends_receipts else ""
-                    events.append(
-                        self._encoder.encode_missed_alert(alert, callsign, alert.key != last_key)
-                        + self._encode_receipt_request(alert, uid, suffix)
-                    )
-                    self._unconfirmed_keys.setdefault(uid, set()).add(alert.key)
+                    events += self._encode_repeat(alert, uid, alert.key != last_keys[alert.address])
         return events
 
     def confirm_events(self) -> None:
@@ -81,6 +80,20 @@ class MissedAlerts:
         for uid, keys in keys_by_uid.items():
             if (record := self._get_record(uid)) and not record.sends_receipts:
                 self._add_keys(record, keys)
+                for key in keys:
+                    self._repeats.pop((uid, key), None)
+
+    def _encode_repeat(self, alert: Alert, uid: str, has_later_call: bool) -> list[bytes]:
+        """The result is empty while the receipt of the last repeat may be on its way."""
+        count, time_s = self._repeats.get((uid, alert.key), (0, 0))
+        if count and time.monotonic() < time_s + FIRST_REPEAT_INTERVAL_S * 2 ** (count - 1):
+            return []
+        self._repeats[uid, alert.key] = (count + 1, time.monotonic())
+        self._unconfirmed_keys.setdefault(uid, set()).add(alert.key)
+        # A client keeps one chat for each ID, and need not confirm it twice.
+        chat = self._encode_receipt_request(alert, uid, f"/{time.time()}" if count else "")
+        callsign = self._known_callsigns[uid]
+        return [self._encoder.encode_missed_alert(alert, callsign, has_later_call) + chat]
 
     def _encode_receipt_request(self, alert: Alert, uid: str, key_suffix: str = "") -> bytes:
         key = f"{alert.key}/{uid}{key_suffix}"

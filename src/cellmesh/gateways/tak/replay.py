@@ -140,12 +140,22 @@ class ReplayLog:
             -MAX_URGENT_REPLAY_COUNT:
         ]
 
-    def _take_reports(self, now_s: float) -> int:
+    def get_waiting_keys(self) -> set[str]:
+        """Return the keys that the next replay will repeat for the users who have reported."""
+        start_index = self._get_start_index()
+        return {key for key, change in self._changes.items() if change.index >= start_index}
+
+    def _get_start_index(self) -> int:
         """Return the index of the first change that the users who have reported may lack."""
+        indexes = (self._users[uid].replay_indexes[0] for uid in self._reported_uids)
+        return min(indexes, default=self._next_index)
+
+    def _take_reports(self, now_s: float) -> int:
+        """Return `_get_start_index`, and count those users as served."""
         users = [self._users[uid] for uid in self._reported_uids]
         if not users:
             return self._next_index
-        start_index = min(user.replay_indexes[0] for user in users)
+        start_index = self._get_start_index()
         for user in users:
             user.replay_indexes.append(self._next_index)
             user.served_indexes.append(self._next_index)
