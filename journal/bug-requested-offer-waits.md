@@ -9,6 +9,9 @@ The reader gave a gap notice, and the message followed after 550 s more.
 
 **Fix.** The lowest held message of a request goes before the other offers, behind only those of earlier requests. Only the lowest does, so that a request for a whole ring delays no cell or call for long.
 
+Under a duty cycle limit the window already ranks awaited records. The rule first changed their order there too, and `test_message_of_a_lost_disk_arrives_in_a_limited_group[2377]` failed, so it no longer applies there.
+We did not trace whether that order or the redrawn collisions caused the failure.
+
 **Cost.** The other offers wait one window more for each request. A radio with at most one offer sends the same frames.
 
 **Test.** `test_radio_first_offers_the_lowest_message_of_each_request` in `tests/protocol/test_answer_fairness.py`.

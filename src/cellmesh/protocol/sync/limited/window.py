@@ -73,6 +73,9 @@ class LimitedOffers(Offers):
         if len(self._calls) > MAX_CALL_COUNT:
             del self._calls[next(iter(self._calls))]
 
+    def prefer_record(self, key: Key) -> None:
+        """`LimitedWindow` has its own order, in which the awaited records already go first."""
+
     def note_overheard_record(self, record: Record, is_relay: bool, now_us: int) -> None:
         """Its author repeats it, and any holder offers it to a filter that lacks it."""
 
