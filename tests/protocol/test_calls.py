@@ -21,6 +21,7 @@ from cellmesh.protocol.core.rows import Form
 from cellmesh.protocol.effects import CellAcknowledged
 from cellmesh.protocol.values import PLACE_KINDS, WriteRefusedError
 from tests.support.open_bugs import check_limit, expect_miss
+from tests.support.protocol_stack import ProtocolStack
 
 
 def write_emergency(owner, text, call_id=None):
@@ -150,7 +151,7 @@ def test_clear_of_all_calls_ends_no_later_call_of_its_boot(ana, ben):
     """The later call enters the reader's log, because it loses against the lost disk's stamp."""
     ana.wall_clock_error_s = 3600
     write_emergency(ana.restart(), "trapped")
-    ben.merge_records(ana.get_cell(ana, EMERGENCY))
+    ben.receive_all(ana)
     ana.wall_clock_error_s = 0
     write_emergency(ana.wipe(), None)
     write_emergency(ana, "hurt")
@@ -158,6 +159,16 @@ def test_clear_of_all_calls_ends_no_later_call_of_its_boot(ana, ben):
     ana.receive_all(ben)
     ben.receive_all(ana)
     assert list_calls(ana, ana) == list_calls(ben, ana) == [("trapped", False), ("hurt", True)]
+
+
+def test_clear_of_all_calls_ends_no_later_call_from_another_host(ana, ben):
+    spare = ProtocolStack(ana.provisioning, ana.timeline, seed=1)
+    write_emergency(ana, None)
+    write_emergency(spare, "trapped")
+    ben.receive_all(spare)
+    ana.receive_all(ben)
+    ben.receive_all(ana)
+    assert list_calls(ana, ana) == list_calls(ben, ana) == [("trapped", True)]
 
 
 def test_mesh_ends_a_lost_call_after_a_clear_before_any_contact(start_mesh):
@@ -391,8 +402,9 @@ def test_calls_converge_under_lost_disks_and_wrong_clocks(ana, ben, cho, seed):
         else:
             receiver, sender = rng.sample(nodes, 2)
             receiver.merge_records(*(x for x in sender.list_records() if rng.random() < 0.7))
-            assert not cleared_ids & get_active_ids(ana)
-            ended_ids |= cleared_ids & {call.call_id for call in ana.view_owner(ana).calls}
+            ended_ids |= cleared_ids & {
+                x.call_id for x in ana.view_owner(ana).calls if not x.is_active
+            }
         for reader, call_ids in listed_ids.items():
             call_ids |= get_active_ids(reader)
             assert call_ids - ended_ids <= get_active_ids(reader)

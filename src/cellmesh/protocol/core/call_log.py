@@ -17,6 +17,7 @@ import msgspec
 from cellmesh.protocol.calls import NO_CALL, CallValue, is_active_call, pack_call, unpack_call
 from cellmesh.protocol.context import DISTANT_PAST_US, NodeContext
 from cellmesh.protocol.core.call_receipts import create_end_receipt, has_end_receipt
+from cellmesh.protocol.core.clock import MILLISECOND_US
 from cellmesh.protocol.core.records import (
     CALL_LOG,
     EMERGENCY,
@@ -120,7 +121,7 @@ class CallLogs:
         self._context = context
         self._store = store
         self._address = context.address
-        self._has_cleared_all_calls = False  # In this boot.
+        self._cleared_us = DISTANT_PAST_US  # This boot's last clear of all calls.
         self._own: OwnCalls = context.load_record(OWN_CALLS_KEY, OwnCalls(), OwnCalls)
         if self._own.log != EMPTY_LOG:
             store.load_cell(Cell(self._address, CALL_LOG, self._own.log_stamp, self._own.log))
@@ -204,19 +205,22 @@ class CallLogs:
             and not (call.is_active or (written and is_ended_by(call, written)))
         ]
 
-    def note_clear_of_all_calls(self) -> None:
-        self._has_cleared_all_calls = True
+    def note_clear_of_all_calls(self, now_us: int) -> None:
+        self._cleared_us = now_us
 
-    def end_recovered_calls(self, now_us: int) -> list[Receipt]:
+    def end_recovered_calls(self, offset_us: int, now_us: int) -> list[Receipt]:
         """Apply this boot's clear of all calls to those of lost disks; return receipts to publish.
 
-        A call of another boot precedes this boot, whenever it arrives.
+        `offset_us` is that of the mesh clock. A call with a later stamp stays active, since another
+        host may have run this radio meanwhile.
         """
         log, cell = self._get_log(self._address), self._store.cells[EMERGENCY][self._address]
         ended = [
             _end_entry(each)
-            for each in _unpack_entries(log[1] if self._has_cleared_all_calls else ())
-            if each.call.is_active and each.call.session_id != self._context.session_id
+            for each in _unpack_entries(log[1] if self._cleared_us >= 0 else ())
+            if each.call.is_active
+            and each.call.session_id != self._context.session_id
+            and each.stamp * MILLISECOND_US <= self._cleared_us + offset_us
         ]
         if not (ended and cell):
             return []

@@ -191,7 +191,7 @@ class NodeState:
         for receipt in self._calls.note_own_write(old, call_id is None, now_us):
             self._publish_record(receipt)
         if text is None and call_id is None:
-            self._calls.note_clear_of_all_calls()
+            self._calls.note_clear_of_all_calls(now_us)
         self._update_unacknowledged()
         return copy
 
@@ -356,7 +356,7 @@ class NodeState:
             if record.kind == EMERGENCY:
                 self._calls.note_versions(cast(Cell | None, old), record, now_us)
             if record.owner == self._context.address and record.kind in (EMERGENCY, CALL_LOG):
-                for receipt in self._calls.end_recovered_calls(now_us):
+                for receipt in self._calls.end_recovered_calls(self.clock.offset_us, now_us):
                     self._publish_record(receipt)
         elif isinstance(record, Message):
             self._merge_message(record, created_us, now_us)
