@@ -15,6 +15,7 @@ from cellmesh.gateways.mqtt.gateway import BrokerSession, create_settings
 from tests.support.live_mesh import wait_until
 from tests.support.mqtt_client import MqttClient
 from tests.support.open_bugs import check_limit, expect_miss
+from tests.support.scripted_servers import ScriptedBroker
 from tests.support.servers import BridgeGateway, Mosquitto
 from tests.support.stub_node import StubNode, create_view
 
@@ -61,6 +62,26 @@ def test_status_is_renewed_and_expires_at_a_restored_broker(stub_node, broker, m
     broker.start()
     assert read_retained_topics(broker)["nodes/ana/state"] == "alive"
     wait_until(lambda: "status" not in read_retained_topics(broker))
+
+
+def test_status_is_renewed_during_a_batch_with_a_qos_that_no_broker_queues(stub_node, monkeypatch):
+    def run_session():
+        with contextlib.suppress(OSError):
+            BrokerSession(bridge, settings, DeliveryLog(bridge)).run(OutageLog("the broker"))
+
+    monkeypatch.setattr("cellmesh.gateways.mqtt.gateway.STATUS_RENEWAL_INTERVAL_S", 0.1)
+    locator = locate_node(stub_node.data_directory, "base")
+    with open_bridge(locator, "mqtt") as bridge:
+        with ScriptedBroker() as broker:
+            settings = create_settings(locator, broker.url, None, "m")
+            (thread := threading.Thread(target=run_session, daemon=True)).start()
+            broker.accept_connection()
+            wait_until(lambda: broker.payloads.get("m/status") == b"online")
+            broker.send_data = lambda data: None  # The next batch never ends.
+            stub_node.deliver_message(1, "#all", "any")
+            earlier_count = broker.unqueued_publication_count
+            wait_until(lambda: broker.unqueued_publication_count >= earlier_count + 5)
+        thread.join()
 
 
 def test_request_that_a_restored_broker_repeats_is_labelled(stub_node, broker):

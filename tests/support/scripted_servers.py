@@ -101,6 +101,7 @@ class ScriptedBroker(ScriptedServer):
         self.receive_maximum = receive_maximum
         self.payloads = {}
         self.acknowledged_ids = []
+        self.unqueued_publication_count = 0  # Those with QoS 0.
         self.max_unanswered_count = 0
         self.is_confirming = True  # If not, it stops at the gateway's first acknowledgement.
 
@@ -110,10 +111,13 @@ class ScriptedBroker(ScriptedServer):
             buffer += data
             replies, unanswered_count = [], 0
             while packet := _split_packet(buffer):
+                has_qos = buffer[0] & 0b110
                 kind, body, buffer = packet
                 if kind == CONNECT:
                     limit = self.receive_maximum.to_bytes(2)
                     replies += [bytes([0x20, 6, has_session, 0, 3, 0x21]) + limit, *queued_packets]
+                elif kind == PUBLISH and not has_qos:
+                    self.unqueued_publication_count += 1
                 elif kind == PUBLISH:
                     end = 2 + int.from_bytes(body[:2])
                     self.payloads[body[2:end].decode()] = body[end + 3 + body[end + 2] :]

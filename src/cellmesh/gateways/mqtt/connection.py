@@ -60,6 +60,7 @@ class BrokerConnection:
         handle_new_session: Callable[[], None],
         handle_message: Callable[[Publication], None],
         handle_failure: Callable[[], None],
+        status_renewal_interval_s: float,
     ) -> None:
         """The broker repeats a message at each connection, until `acknowledge_message`."""
         self._settings = settings
@@ -77,6 +78,11 @@ class BrokerConnection:
         self._stored_message_count = 0
         self._stored_messages_deadline_s = time.monotonic() + MAX_STORED_EVENTS_DURATION_S
         self._keepalive_time_s = -math.inf
+        self._status_payload = b""
+        self._status_renewal_interval_s = status_renewal_interval_s
+        self._status_renewal_time_s = math.inf
+        self._renewal_ids: set[int] = set()  # paho reports these as published without a reply.
+        self._renewal_lock = threading.Lock()
         self._client = client = Client(
             CallbackAPIVersion.VERSION2,
             settings.client_id,
@@ -85,7 +91,7 @@ class BrokerConnection:
             manual_ack=True,
         )
         client.on_connect = self._receive_connection_reply
-        client.on_publish = lambda _client, _data, _id, code, _: self._receive_reply([code])
+        client.on_publish = lambda _client, _data, mid, code, _: self._finish_publication(mid, code)
         client.on_subscribe = lambda _client, _data, _id, codes, _: self._receive_reply(codes)
         client.on_unsubscribe = lambda _client, _data, _id, codes, _: self._receive_reply(codes)
         client.on_disconnect = lambda _client, _data, flags, code, _: self._record_failure(
@@ -179,11 +185,31 @@ class BrokerConnection:
         """paho ignores the broker's Receive Maximum (MQTT-3.3.4-7)."""
         self._wait_for_replies(self._window_size - 1)
         self._reply_handlers.append(handle_reply)
-        properties = None
         if topic == STATUS_TOPIC:
-            properties = Properties(PacketTypes.PUBLISH)  # type: ignore[no-untyped-call]
-            properties.MessageExpiryInterval = STATUS_EXPIRY_S
-        self._client.publish(self._prefix + topic, payload, 1, retain=True, properties=properties)
+            self._publish_status(payload, qos=1)
+        else:
+            self._client.publish(self._prefix + topic, payload, qos=1, retain=True)
+
+    def _publish_status(self, payload: bytes, qos: int) -> int:
+        """Return paho's message ID."""
+        self._status_payload = payload
+        self._status_renewal_time_s = time.monotonic() + self._status_renewal_interval_s
+        properties = Properties(PacketTypes.PUBLISH)  # type: ignore[no-untyped-call]
+        properties.MessageExpiryInterval = STATUS_EXPIRY_S
+        return self._client.publish(self._prefix + STATUS_TOPIC, payload, qos, True, properties).mid
+
+    def _renew_status(self) -> None:
+        """With QoS 1, renewals would fill the queue of an absent subscriber, and displace calls."""
+        if time.monotonic() >= self._status_renewal_time_s:
+            with self._renewal_lock:
+                self._renewal_ids.add(self._publish_status(self._status_payload, qos=0))
+
+    def _finish_publication(self, message_id: int, code: ReasonCode) -> None:
+        with self._renewal_lock:
+            if message_id in self._renewal_ids:
+                self._renewal_ids.remove(message_id)
+                return
+        self._receive_reply([code])
 
     def _create_check(self, subject: str) -> ReplyHandler:
         def check_reply(code: ReasonCode) -> None:
@@ -200,6 +226,7 @@ class BrokerConnection:
 
         idle_duration_s = 0.0
         while True:
+            self._renew_status()
             with self._condition:
                 reply_count, message_count = self._reply_count, self._stored_message_count
                 if self._condition.wait_for(is_finished, CALL_CHECK_INTERVAL_S):

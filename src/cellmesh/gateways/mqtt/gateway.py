@@ -83,7 +83,11 @@ class BrokerSession:
         self._bridge = bridge
         self._wake_event = threading.Event()
         self._connection = BrokerConnection(
-            settings, delivery_log.reset_session, self._handle_message, self._wake_event.set
+            settings,
+            delivery_log.reset_session,
+            self._handle_message,
+            self._wake_event.set,
+            STATUS_RENEWAL_INTERVAL_S,
         )
         self._receiver = RequestReceiver(bridge, self._connection, delivery_log)
         self._listed_payloads: dict[str, bytes] = {}  # What the broker had at the connection.
@@ -92,7 +96,6 @@ class BrokerSession:
         self._cleared_topics: deque[str] = (
             deque()
         )  # By other clients. The network thread adds them.
-        self._status_renewal_time_s = time.monotonic() + STATUS_RENEWAL_INTERVAL_S
 
     def run(self, outage_log: OutageLog) -> None:
         feed = self._bridge.feed
@@ -132,11 +135,8 @@ class BrokerSession:
         self._payloads = self._listed_payloads | self._payloads
 
     def _take_renewals(self) -> dict[str, bytes]:
-        """Return the payloads that the broker has lost, or will let expire, and forget them."""
+        """Return the payloads that other clients have cleared, and forget them."""
         topics = [self._cleared_topics.popleft() for _ in range(len(self._cleared_topics))]
-        if time.monotonic() >= self._status_renewal_time_s:
-            self._status_renewal_time_s = time.monotonic() + STATUS_RENEWAL_INTERVAL_S
-            topics.append(STATUS_TOPIC)
         return {topic: self._payloads.pop(topic) for topic in topics if self._payloads.get(topic)}
 
     def _announce_calls(self, items: list[Item]) -> dict[str, bytes]:
