@@ -6,6 +6,8 @@
   The radio that missed the clear logged that ID as ended, and each gateway keeps an ended call so. If the first call was still shown, the second passed for it.
 - **Fix:** for such an ID, an active cell with a later version than the gateway has seen is a new call, as it was in 0.5.0. The page also knows the
   ended calls of its log of format 1, and raises no alarm for their versions.
+- **Wrong first version:** A call that was first seen ended had no version, so an old copy of it alarmed as a new call, as a model tester showed.
+  An ended call now takes the version of the radio's present cell, which Meshtastic's state file keeps too.
 - **Cost:** a call of 0.5.0 that gets a higher version alarms again, as it did in 0.5.0. A new Meshtastic connection gets such a call as active whenever
   its node lists it so, also after a restore, under its earlier packet ID. Nothing on the air.
 - **Tests:** tests/gateways/test_unnumbered_calls.py.

@@ -118,6 +118,17 @@ def test_dismissed_emergency_returns_after_the_clock_was_set_back(log, monkeypat
     assert list_alarms(log) == [("help", True, True)]
 
 
+def test_dismissal_outlasts_a_clock_that_is_set_back_and_corrected(log, monkeypatch):
+    view, read_time = add_emergency(replace(ANA, last_heard_s=700), 1, "help"), time.time
+    record_view(log, view)
+    log.acknowledge_alarms(list_keys(log))
+    log.dismiss_emergencies(list_keys(log))
+    for error_s in (-7200, 0):
+        monkeypatch.setattr(time, "time", lambda error_s=error_s: read_time() + error_s)
+        record_view(log, view)
+        assert list_alarms(log) == []
+
+
 def test_poll_ahead_of_the_stream_hides_no_status(log):
     texts = ["need help", "all clear", "resting"]
     views = [replace(ANA, status=Cell(text, Version(1, 7, n), 0)) for n, text in enumerate(texts)]

@@ -8,7 +8,7 @@ from cellmesh.gateways.bridge.calls import CallTracker
 from cellmesh.gateways.bridge.feed import Feed
 from cellmesh.gateways.bridge.items import Alert
 from cellmesh.gateways.bridge.store import BridgeStore
-from cellmesh.gateways.meshtastic.calls import CallReporter, get_call_key
+from cellmesh.gateways.meshtastic.calls import CallReporter, get_call_key, list_ended_keys
 from cellmesh.gateways.web.incident.log import IncidentLog
 from cellmesh.gateways.web.incident.records import Event
 from cellmesh.gateways.web.incident.store import IncidentStore
@@ -131,6 +131,25 @@ def test_second_call_is_a_new_meshtastic_alert(earlier_view, has_reconnected):
         assert list(reporter.generate_notices(view, read_keys)) == []
     (notice,) = reporter.generate_notices(SECOND_END, read_keys)
     assert notice.key == get_call_key(1, CALL_ID, False)
+
+
+def test_old_copy_does_not_revive_a_call_that_was_first_seen_ended(tmp_path):
+    log = IncidentLog(IncidentStore(tmp_path / "incident.sqlite"))
+    record_view(log, SECOND_END)
+    log.acknowledge_alarms(list_keys(log))
+    log = reopen_log(log)
+    record_view(log, SECOND_CALL)
+    assert list_alarms(log) == []
+
+    announce_views(open_feed(tmp_path), SECOND_END)
+    assert announce_views(open_feed(tmp_path), SECOND_CALL) == []
+
+    reporter, read_keys = CallReporter(), frozenset(list_ended_keys([SECOND_END]))
+    list(reporter.generate_notices(SECOND_END, frozenset()))
+    assert list(reporter.generate_notices(SECOND_CALL, frozenset())) == []
+    assert not any(x.is_alert for x in CallReporter().generate_notices(SECOND_CALL, read_keys))
+    (notice,) = CallReporter().generate_notices(create_call_view(50), read_keys)
+    assert notice.is_alert
 
 
 @expect_miss("format 1 of a bridge store has only the last version of each emergency cell")

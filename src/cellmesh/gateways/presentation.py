@@ -119,6 +119,16 @@ def get_unnumbered_order(view: NodeView, call_id: str) -> tuple[int, int] | None
     return None
 
 
+def get_known_call_cell(view: NodeView, call: Call) -> Cell[Emergency] | None:
+    """Return the emergency cell, if no version of `call` up to the cell's can be a new call.
+
+    That holds if the cell has the active call, or if a call of 0.5.0 has ended.
+    """
+    cell = get_emergency_cell(view)
+    is_in_cell = cell and cell.value.active and cell.value.call_id == call.call_id
+    return cell if is_in_cell or (call.call_id.endswith("-0") and not call.active) else None
+
+
 def is_later_unnumbered_call(
     view: NodeView, call: Call, known_order: tuple[int, int] | None
 ) -> bool:

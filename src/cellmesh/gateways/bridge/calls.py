@@ -14,7 +14,7 @@ from cellmesh.gateways.bridge.feed import Feed
 from cellmesh.gateways.bridge.items import Alert, Shown
 from cellmesh.gateways.presentation import (
     format_removed_name,
-    get_emergency_cell,
+    get_known_call_cell,
     is_later_unnumbered_call,
     list_omitted_call_ids,
     map_late_calls,
@@ -62,9 +62,8 @@ class CallTracker:
                     alert = replace(alert, is_dismissed=False)  # It may have left again since.
                 if call.call_id in next_ids:
                     alert = replace(alert, next_call_id=next_ids[call.call_id])
-                cell = get_emergency_cell(view)
-                if cell and cell.value.call_id == call.call_id and cell.value.active:
-                    written_at = alert.written_at or get_write_time(cell)
+                if cell := get_known_call_cell(view, call):
+                    written_at = alert.written_at or (get_write_time(cell) if call.active else None)
                     version = max(
                         cell.version, alert.version or cell.version, key=get_version_order
                     )

@@ -12,7 +12,7 @@ from cellmesh.gateways.presentation import (
     LATER_CALL_TEXT,
     NOTICE_PREFIX,
     format_position,
-    get_emergency_cell,
+    get_known_call_cell,
     get_unnumbered_order,
     is_later_unnumbered_call,
     list_omitted_call_ids,
@@ -38,8 +38,30 @@ def get_call_key(address: int, call_id: str, is_active: bool) -> str:
 
 
 def list_ended_keys(views: Iterable[NodeView]) -> list[str]:
-    calls = ((view.address, call) for view in views for call in view.calls if not call.active)
-    return [get_call_key(address, call.call_id, False) for address, call in calls]
+    keys = []
+    for view in views:
+        keys += [get_call_key(view.address, x.call_id, False) for x in view.calls if not x.active]
+        keys += list_version_keys(view)
+    return keys
+
+
+def list_version_keys(view: NodeView) -> list[str]:
+    """Return keys that tell later connections up to which version a call of 0.5.0 has ended."""
+    return [
+        "{}/{}/{}".format(
+            get_call_key(view.address, call.call_id, False), *get_version_order(cell.version)
+        )
+        for call in view.calls
+        if not call.active and (cell := get_known_call_cell(view, call))
+    ]
+
+
+def _has_ended_earlier(view: NodeView, call: Call, read_keys: frozenset[str]) -> bool:
+    """Return whether one of `list_version_keys` covers the version that has `call` as active."""
+    prefix = f"{get_call_key(view.address, call.call_id, False)}/"
+    fields = (key.removeprefix(prefix).split("/") for key in read_keys if key.startswith(prefix))
+    orders = ((int(epoch), int(sequence)) for epoch, sequence in fields)
+    return not is_later_unnumbered_call(view, call, max(orders, default=None))
 
 
 class CallReporter:
@@ -59,12 +81,17 @@ class CallReporter:
             call.call_id
             for call in view.calls
             if is_later_unnumbered_call(view, call, self._orders.get((view.address, call.call_id)))
+            and not _has_ended_earlier(view, call, read_keys)
         }
         for call_id in later_ids:
             reported.pop(call_id, None)
-        if (cell := get_emergency_cell(view)) and cell.value.active and cell.value.call_id:
-            key, cell_order = (view.address, cell.value.call_id), get_version_order(cell.version)
-            self._orders[key] = max(cell_order, self._orders.get(key, cell_order))
+        for call in view.calls:
+            if cell := get_known_call_cell(view, call):
+                order_key, cell_order = (
+                    (view.address, call.call_id),
+                    get_version_order(cell.version),
+                )
+                self._orders[order_key] = max(cell_order, self._orders.get(order_key, cell_order))
         orders = {call_id: self._orders.get((view.address, call_id)) for call_id in reported}
         calls = [Call(k, reported[k].text, False) for k in list_omitted_call_ids(view, orders)]
         for call in view.calls:  # A node that has lost its disk may list an ended call as active.

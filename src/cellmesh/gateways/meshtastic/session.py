@@ -25,7 +25,7 @@ from cellmesh.gateways.follower import (
     NodeLocator,
 )
 from cellmesh.gateways.meshtastic.backlog import Backlog, EntryId, ReadState
-from cellmesh.gateways.meshtastic.calls import CallReporter
+from cellmesh.gateways.meshtastic.calls import CallReporter, list_version_keys
 from cellmesh.gateways.meshtastic.commands import (
     PacketContext,
     PacketRefusedError,
@@ -356,6 +356,8 @@ class Session(NodeFollower):
             payloads = self._translator.encode_call_notice(view.address, notice)
             self._forward_text(node, payloads, view.address)
             self._expired_message_ids |= {notice.key}
+        if version_keys := list_version_keys(view):
+            self._expired_message_ids |= set(version_keys)
 
     def _was_call_known(self, packet_end_offset: int, call_id: str) -> bool:
         """If not, the packet's refusal tells the client of the call."""

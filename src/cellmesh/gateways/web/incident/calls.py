@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from cellmesh.client.model import Call, NodeView
 from cellmesh.gateways.presentation import (
     get_emergency_cell,
+    get_known_call_cell,
     get_unnumbered_order,
     is_later_unnumbered_call,
     list_omitted_call_ids,
@@ -93,9 +94,9 @@ class CallRecorder:
             event = replace(new_event, key=key, written_at=event.written_at, is_reopened=True)
         cell = get_emergency_cell(view)
         is_in_cell = cell is not None and cell.value.call_id == call.call_id
-        if cell and is_in_cell and cell.value.active:
-            event = replace(event, version=max(event.version, get_order(cell.version)))
-            if event.written_at is None:
+        if known_cell := get_known_call_cell(view, call):
+            event = replace(event, version=max(event.version, get_order(known_cell.version)))
+            if call.active and event.written_at is None:
                 event = replace(event, written_at=written_at and min(written_at, event.seen_at))
         keys[call.call_id] = event.key
         self._index.put_event(event)
@@ -120,9 +121,11 @@ class CallRecorder:
         return order is None or order <= ended_order or (has_logged_clear and not call.active)
 
     def _update_dismissal_time(self, event: Event, now: float) -> float:
-        """Return `dismissed_at`, or the earliest `now` since, if the clock was set back."""
+        """Return `dismissed_at`, or the earliest `now` since, while the clock is before it."""
         if event.dismissed_at is None:
             return math.inf
+        if now >= event.dismissed_at:  # The clock may have been corrected again.
+            self._dismissal_times.pop(event.key, None)
         previous_time = self._dismissal_times.get(event.key, event.dismissed_at)
         self._dismissal_times[event.key] = min(previous_time, now)
         return self._dismissal_times[event.key]
