@@ -9,6 +9,7 @@ from cellmesh.protocol.access.slots import SlotKind
 from cellmesh.protocol.core.records import STATUS, Cell, Message
 from cellmesh.protocol.interface import OwnerState
 from cellmesh.protocol.sync.framing import Framer
+from cellmesh.protocol.sync.peers import MAX_BURST_COUNT
 from cellmesh.protocol.sync.reporter import Reporter
 from cellmesh.protocol.sync.uplink import Uplink
 from cellmesh.protocol.values import CellKind
@@ -85,6 +86,26 @@ def test_peers_send_nothing_once_the_reader_has_caught_up(mesh, monkeypatch):
     frames.clear()
     mesh.advance(REPAIR_TIMEOUT_S)
     assert frames == []
+
+
+def test_peer_frames_of_a_radio_have_a_bounded_rate(mesh, monkeypatch):
+    """The reader misses each of a stream of messages, so it needs a request for each."""
+    frames, reader = set(), mesh.get_index("ana")
+
+    def record_frame(frame, _):
+        if is_peer_frame(frame) and frame.origin.sender == reader:
+            frames.add(frame.slot)
+
+    drop_frames(monkeypatch, record_frame)
+    drop_frames(monkeypatch, lambda frame, _: has_text(frame) and not is_peer_frame(frame), reader)
+    grid = mesh.get_node("ana")._gossip.grid
+    monkeypatch.setattr(
+        mesh.get_node("ana")._gossip._peers, "_frame_interval_us", interval_us := 10 * grid.cycle_us
+    )
+    for index in range(80):
+        mesh.send_message("far", "#all", f"message {index}")
+        mesh.advance(12)
+    assert MAX_BURST_COUNT < len(frames) <= MAX_BURST_COUNT + 2 + 80 * 12e6 / interval_us
 
 
 def omit_evidence(monkeypatch, reader, owner):

@@ -348,7 +348,7 @@ class Presence:
         return cell.stamp * MILLISECOND_US - written_us
 
     def _set_evidence(self, address: int, time_us: int, now_us: int) -> None:
-        if self.heard_us[address] == DISTANT_PAST_US:
+        if self.heard_us[address] == DISTANT_PAST_US and address not in self._gone:
             # The node is still catching up. That takes many minutes if all nodes have restarted.
             self._min_timeout_us = min(now_us + MAX_CONTACT_GAP_US, GONE_TIMEOUT_US)
         if time_us - self.heard_us[address] > self.catch_up_us:

@@ -33,6 +33,9 @@ MAX_ANSWER_PROBABILITY = 0.5  # In a slot, for a peer that is not named.
 MAX_UNNAMED_RECORD_COUNT = 4  # A peer that missed the named one's frames would destroy later ones.
 MAX_RETRY_CYCLES = 2  # The interval doubles from the second unanswered request, up to this.
 MAX_DOUBLING_COUNT = 8
+# A token bucket. Dozens of simultaneous peer frames add up to the power of a report.
+FRAME_INTERVAL_CYCLES = 0.5
+MAX_BURST_COUNT = 12
 
 
 class PeerRepair:
@@ -62,6 +65,8 @@ class PeerRepair:
         self._need_count = 0  # That of `repair`, at the last request.
         self._responder: int | None = None  # The peer that has answered the last request.
         self._retry_us = 0
+        self._frame_interval_us = round(FRAME_INTERVAL_CYCLES * grid.cycle_us)
+        self._spent_us = DISTANT_PAST_US  # The bucket is empty until then.
 
     def note_sender(self, sender: int, margin_db: float, now_us: int) -> None:
         """Take a frame that was sent at full power."""
@@ -95,7 +100,9 @@ class PeerRepair:
             self._queue_answers(answers, is_named, next_slot, now_us)
 
     def find_slot(self, first_slot: int, now_us: int) -> int | None:
-        if self.is_enabled:
+        if now_us < self._spent_us:
+            self._answers.clear()
+        if self.is_enabled and now_us >= self._spent_us:
             self._plan_request(first_slot, now_us)
         else:
             self._request_slot = None
@@ -116,7 +123,10 @@ class PeerRepair:
             self.evidence.add_request(body, now_us)
         elif self._request_slot is not None and slot >= self._request_slot:
             self._add_requests(body, now_us)
-        return len(body.items) > 1
+        if is_sent := len(body.items) > 1:
+            full_us = now_us - MAX_BURST_COUNT * self._frame_interval_us
+            self._spent_us = max(self._spent_us, full_us) + self._frame_interval_us
+        return is_sent
 
     def _note_peer(self, sender: int, margin_db: float, now_us: int) -> None:
         if margin_db >= PEER_MARGIN_DB and sender not in self._grid.initial_colours:
