@@ -85,8 +85,12 @@ def test_damaged_administrator_key_is_neither_backed_up_nor_restored(directory, 
     damaged_contents = path.read_bytes()
     path.write_bytes(intact_contents)
     write_damaged_backup(directory, tmp_path / "backup", path.name, lambda _: damaged_contents)
-    run_command(directory, "restore", tmp_path / "backup", expected_error="holds a damaged file")
-    assert path.read_bytes() == intact_contents
+    for target in (directory, tmp_path / "new"):
+        assert "are omitted: administrator.json" in run_command(
+            target, "restore", tmp_path / "backup"
+        )
+    assert json.loads(path.read_bytes())["key"] == json.loads(intact_contents)["key"]
+    assert not (tmp_path / "new" / path.name).exists()
 
 
 def test_restore_refuses_to_keep_the_damaged_store_of_a_running_gateway(directory, tmp_path):

@@ -255,6 +255,7 @@ def test_running_gateway_appends_to_the_log_of_a_lost_directory(directory, tmp_p
 def test_gateway_log_is_not_held_in_memory(directory, tmp_path, monkeypatch):
     for module in (backup, restore):  # The reader of a scenario allocates its size limit.
         monkeypatch.setattr(module, "verify_mesh_files", lambda directory: None)
+        monkeypatch.setattr(module, "verify_administrator_file", lambda *_: None)
     add_log_row(directory, bytes(LOG_SIZE_BYTES))
     tracemalloc.start()
     try:

@@ -60,6 +60,7 @@ def restore_command(path: Path, data_directory: Path, node_names: tuple[str, ...
             "These gateway files are damaged in the backup, and replace none",
             result.damaged_gateway_names,
         ),
+        ("These files are damaged in the backup, and are omitted", result.omitted_file_names),
     ):
         if names:
             click.echo(escape_text(f"{label}: {', '.join(names)}"))

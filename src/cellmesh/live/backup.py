@@ -103,7 +103,7 @@ def resolve_addresses(
 def _list_mesh_paths(directory: DataDirectory, manifest: Manifest) -> list[Path]:
     root = directory.path
     if manifest.share == 0 and not directory.radio_path.exists():
-        verify_mesh_files(directory)
+        verify_administrator_file(directory, verify_mesh_files(directory))
         PendingItems(directory, 0)  # Each of these readers refuses a damaged file.
         EarlyStarts(directory)
     read_lead_s(directory)

@@ -264,14 +264,16 @@ def load_mesh(directory: DataDirectory, request: MeshRequest) -> StoredMesh:
         ) from error
 
 
-def verify_mesh_files(directory: DataDirectory) -> None:
-    """Raise `InputError` for a damaged file that the launcher or a roster change needs."""
+def verify_mesh_files(directory: DataDirectory) -> bytes:
+    """Raise `InputError` for a damaged file without which the launcher cannot resume.
+
+    Return the administrator's public key.
+    """
     manifest = directory.read_manifest()
     TimeCheckpoint(directory).read_time_us()
     _load_stored_scenario(directory, manifest)
     keys = _read_keys(directory.path / KEYS_NAME, manifest)
-    administrator_key = _derive_mesh_administrator_key(manifest, keys)
-    verify_administrator_file(directory, derive_public_key(administrator_key))
+    return derive_public_key(_derive_mesh_administrator_key(manifest, keys))
 
 
 def verify_administrator_file(directory: DataDirectory, public_key: bytes) -> None:

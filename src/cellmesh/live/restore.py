@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from cellmesh.client.administrator_file import ADMINISTRATOR_NAME
 from cellmesh.client.directory import DataDirectory, Manifest, decode_manifest
 from cellmesh.errors import InputError
 from cellmesh.live.backup import (
@@ -33,6 +34,7 @@ from cellmesh.live.mesh_directory import (
     SCENARIO_NAME,
     STALE_MANIFEST_MARKER_NAME,
     lock_directory,
+    verify_administrator_file,
     verify_mesh_files,
     verify_restore_complete,
 )
@@ -78,6 +80,7 @@ class RestoreResult:
     removed_names: Sequence[str] = ()  # Of the radios that were added after the backup.
     later_gateway_names: Sequence[str] = ()  # Of the files that stay in place of the backup's.
     damaged_gateway_names: Sequence[str] = ()  # Of the backup's files. They replace none.
+    omitted_file_names: Sequence[str] = ()  # Of other damaged files that a mesh can do without.
 
 
 class _RestorePlan(NamedTuple):
@@ -144,7 +147,7 @@ def _run_restore(
     result = RestoreResult(len(names.keys() & addresses), archive.header.created_at)
     restored_versions = _stage_files(archive, staging, sorted(names.keys() & addresses))
     if is_whole_mesh and KEYS_NAME in archive.header.file_names:
-        _verify_staged_mesh(archive, staging)
+        result.omitted_file_names = _verify_staged_mesh(archive, staging)
     if is_whole_mesh:
         verify_gateway_files_replaceable(directory, staging)
     versions = collect_revocations(directory, plan.manifest.mesh_id, addresses)
@@ -249,13 +252,19 @@ def _stage_files(archive: BackupArchive, staging: DataDirectory, addresses: list
     return versions
 
 
-def _verify_staged_mesh(archive: BackupArchive, staging: DataDirectory) -> None:
-    """An earlier release backed these files up unread."""
+def _verify_staged_mesh(archive: BackupArchive, staging: DataDirectory) -> list[str]:
+    """An earlier release backed these files up unread. Return those that the restore omits."""
     try:
-        verify_mesh_files(staging)
+        public_key = verify_mesh_files(staging)
     except InputError as error:
         cause = str(error).replace(f"{staging.path}/", "")
         raise InputError(f"{archive.path} holds a damaged file: {cause}") from error
+    try:
+        verify_administrator_file(staging, public_key)
+    except InputError:  # The launcher derives its key from the mesh's keys.
+        (staging.path / ADMINISTRATOR_NAME).unlink()
+        return [ADMINISTRATOR_NAME]
+    return []
 
 
 def _repair_cell_mirror(store_directory: Path, manifest: Manifest, address: int) -> None:
