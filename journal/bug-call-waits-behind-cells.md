@@ -11,5 +11,7 @@
 - **Result:** 46 fresh small seeds of chains, canyons and meshes without repeaters, before the wait for shutdown notices. Copies of a call that arrived later were missing 103, 60, 24 and 17 times at 30, 90, 180 and 300 s after the faults' end without the rule,
   and 64, 30, 0 and 0 times with it. Undelivered messages were 94 and 76. Seeds with a stuck copy were 13 and 15, and with slow or no convergence 10 and 14; the sample cannot tell that from chance.
 - **Cost:** up to two more sends of each active call by each such relay, and two in each catch-up time while neighbours keep returning. Nothing without an active call.
+  With 20 active calls, a message after a repeater's restart takes 50 to 123 s, instead of 11 to 32 s.
+  In 61 fresh tiny seeds of the same shapes the final rule gained nothing that we could measure: 2 and 4 seeds had a stuck copy without and with it, and 6 and 6 slow or no convergence.
 - **Still open:** Among many relays, under a duty cycle limit, or if both sends are lost, the call still waits for repair.
 - **Tests:** tests/protocol/test_call_repeats.py.

@@ -9,6 +9,7 @@ from cellmesh.protocol.core.outbox import RESTORED_KEY
 from cellmesh.protocol.core.presence import Presence
 from cellmesh.protocol.core.records import EMERGENCY, END, IDENTITY, LOSS, POSITION, STATUS
 from cellmesh.protocol.core.rows import Form
+from cellmesh.protocol.places import PlaceValue, pack_place
 from cellmesh.protocol.values import PLACE_KINDS
 from tests.support.open_bugs import check_limit, expect_miss
 
@@ -43,13 +44,19 @@ def adopt_earlier_value(owner, reader, kind, values=("earlier", "later")):
 @pytest.mark.parametrize("is_restored", [False, True])
 @pytest.mark.parametrize("kind", [STATUS, IDENTITY, PLACE_KINDS[3]])
 def test_reader_with_a_lost_disk_withholds_a_guess_until_it_is_written(ana, ben, kind, is_restored):
-    snapshot = adopt_earlier_value(ana, ben, kind)
+    earlier, later = (
+        pack_place(PlaceValue(index, "hazard", text, "", ((0, 0),)))
+        if kind in PLACE_KINDS
+        else text
+        for index, text in enumerate(("earlier", "later"), 1)
+    )
+    snapshot = adopt_earlier_value(ana, ben, kind, (earlier, later))
     ben.restart(snapshot | {RESTORED_KEY: msgspec.msgpack.encode(True)} if is_restored else {})
-    assert read_cells(ben, ana) == ({}, {kind: "earlier"})
+    assert read_cells(ben, ana) == ({}, {kind: earlier})
     ana.restart()
-    assert read_cells(ben.restart(), ana) == ({}, {kind: "earlier"})
-    write_cell(ana, kind, "earlier")
-    assert read_cells(ben.restart(), ana) == ({kind: "earlier"}, {})
+    assert read_cells(ben.restart(), ana) == ({}, {kind: earlier})
+    write_cell(ana, kind, earlier)
+    assert read_cells(ben.restart(), ana) == ({kind: earlier}, {})
 
 
 def test_reader_that_has_kept_its_disk_shows_a_guess(ana, ben):
