@@ -45,7 +45,7 @@ def adopt_earlier_value(owner, reader, kind, values=("earlier", "later")):
 @pytest.mark.parametrize("kind", [STATUS, IDENTITY, PLACE_KINDS[3]])
 def test_reader_with_a_lost_disk_withholds_a_guess_until_it_is_written(ana, ben, kind, is_restored):
     earlier, later = (
-        pack_place(PlaceValue(index, "hazard", text, "", ((0, 0),)))
+        pack_place(PlaceValue(index, "hazard", text, "", ((4_500_000, -12_001_000),)))
         if kind in PLACE_KINDS
         else text
         for index, text in enumerate(("earlier", "later"), 1)
