@@ -10,6 +10,7 @@ from operator import attrgetter
 
 import pytest
 
+from cellmesh.protocol.core.records import POSITION, STATUS, TELEMETRY
 from cellmesh.protocol.interface import WriteState
 from cellmesh.scenario.editing import truncate_scenario
 from cellmesh.scenario.loading import load_scenario
@@ -164,19 +165,34 @@ def test_district_converges_within_two_minutes_of_quiet(tmp_path):
     check_limit([summary["convergence_s"] for summary in summaries], 120, 750)
 
 
+def count_lagging_pairs(mesh):
+    """Count each reader and owner with a differing or unproven cell. The checker lists 1,000."""
+    states = [mesh.get_node(each)._state for each in range(len(mesh.setup.scenario.nodes))]
+    return sum(
+        reader.presence.has_unreadable_cells(address)
+        or any(
+            reader.store.get_record((address, kind)) != owner.store.get_record((address, kind))
+            for kind in (POSITION, TELEMETRY, STATUS)
+        )
+        for reader in states
+        for address, owner in enumerate(states)
+    )
+
+
 @expect_miss("journal/repair-in-dense-meshes.md#what-stands-in-the-way")
 def test_millbrook_converges_in_half_an_hour_of_quiet_after_a_blackout(tmp_path):
-    """The checker lists at most 10 copies of each reader."""
     scenario, quiet_s = truncate_scenario(load_scenario("millbrook").replace_seed(3), 900), 960
     nodes = tuple(range(len(scenario.nodes)))
     kept_events = tuple(each for each in scenario.events if not 600 <= each.time_s <= 700)
     scenario = truncate_scenario(replace(scenario, events=kept_events), quiet_s + 1500)
     events = (Event(600, Action.CRASH, nodes), Event(660, Action.START, nodes))
     scenario = extend_scenario(scenario, events=(*events, Event(quiet_s, Action.QUIET)))
-    result = Simulation(RunSetup(scenario), tmp_path).finish()
+    mesh = Simulation(RunSetup(scenario), tmp_path)
+    mesh.advance(scenario.settings.end_s - 1)
+    pair_count = count_lagging_pairs(mesh)
+    result = mesh.finish()
     assert (result.violations, result.undelivered_messages) == ([], [])
-    lags_s = [each.lag_s for each in result.lags if each.period_start_s == quiet_s]
-    check_limit([lags_s.count(math.inf)], 0, 150)
+    check_limit([pair_count], 0, 2000)
 
 
 def test_cold_start_of_thousand_delivers_every_message_in_five_minutes_of_quiet(tmp_path):
