@@ -90,5 +90,5 @@ so a week of `millbrook` would take hours. Radios that had missed 250 to 270 mes
 - **Convergence (600 s).** The last reports reach a repeater after 400 to 600 s. A send reaches 36% of the nodes, so 640 full rows need about 15 sends each, 600 s of all turns, before requests are cheaper. Stores agree after about 1,100 s.
   Two readers then still cannot show one telemetry each; that is not traced.
   After a blackout of `millbrook` and 30 minutes of quiet, 38 copies lagged, all at 9 radios of two neighbouring crews. Of their 34 pairs of a reader and an owner, 23 held the last cells and lacked only a row's proof.
-  Those crews were still gaining copies in the last minutes, so they are slow rather than stuck. `test_millbrook_converges_in_half_an_hour_of_quiet_after_a_blackout` is expected to fail.
+  Those crews were still gaining copies in the last minutes, so they are slow rather than stuck. With [the bound on peer frames](bug-peer-frames-destroy-reports.md), 1,256 pairs lag. `test_millbrook_converges_in_half_an_hour_of_quiet_after_a_blackout` is expected to fail.
 - **`morning`** had a position p95 of 944 and 999 s at `9c31e528`, against 603 and 671 s. New radios now request sooner, and requests displace their reports; that this is the cause is a guess.
