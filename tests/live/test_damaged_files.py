@@ -4,6 +4,7 @@ import base64
 import fcntl
 import json
 import zipfile
+from itertools import product
 
 import pytest
 
@@ -85,12 +86,13 @@ def test_damaged_administrator_key_is_neither_backed_up_nor_restored(directory, 
     damaged_contents = path.read_bytes()
     path.write_bytes(intact_contents)
     write_damaged_backup(directory, tmp_path / "backup", path.name, lambda _: damaged_contents)
-    for target in (directory, tmp_path / "new"):
-        assert "are omitted: administrator.json" in run_command(
-            target, "restore", tmp_path / "backup"
-        )
-    assert json.loads(path.read_bytes())["key"] == json.loads(intact_contents)["key"]
-    assert not (tmp_path / "new" / path.name).exists()
+    for target, contents in product((directory, tmp_path / "new"), (None, damaged_contents)):
+        if contents:
+            (target / path.name).write_bytes(contents)
+        output = run_command(target, "restore", tmp_path / "backup")
+        assert "are omitted: administrator.json" in output
+        restored = json.loads((target / path.name).read_bytes())
+        assert restored["key"] == json.loads(intact_contents)["key"]
 
 
 def test_restore_refuses_to_keep_the_damaged_store_of_a_running_gateway(directory, tmp_path):

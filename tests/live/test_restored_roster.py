@@ -15,6 +15,7 @@ from pathlib import Path
 import pytest
 
 from cellmesh.client import RequestRefusedError, RosterClient
+from cellmesh.client.administrator_file import read_administrator_file
 from cellmesh.client.directory import AddedRadio, DataDirectory
 from cellmesh.live import backup, restore
 from cellmesh.live.mesh_directory import MAX_PATH_SIZE_BYTES, store_added_radios
@@ -74,6 +75,11 @@ def test_restore_in_place_keeps_the_revocation_and_undoes_the_rest(directory, lo
         deliver_message(mesh, "dev", "ana", "from the next address")
         mesh.restart()
         assert list_node_names(directory) == ["ridge", "ana", "ben", "cho", "dev"]
+
+
+def test_restore_of_a_backup_without_the_administrators_file_lists_its_revocations(directory):
+    run_command(target := directory.parent / "new", "restore", directory.parent / "after.zip")
+    assert read_administrator_file(DataDirectory(target)).revoked_addresses == (3,)
 
 
 def test_revocation_that_the_released_restore_undid_stays_undone(directory, tmp_path):
@@ -253,8 +259,9 @@ def test_running_gateway_appends_to_the_log_of_a_lost_directory(directory, tmp_p
 
 
 def test_gateway_log_is_not_held_in_memory(directory, tmp_path, monkeypatch):
+    key = read_administrator_file(DataDirectory(directory)).key
     for module in (backup, restore):  # The reader of a scenario allocates its size limit.
-        monkeypatch.setattr(module, "verify_mesh_files", lambda directory: None)
+        monkeypatch.setattr(module, "verify_mesh_files", lambda directory: key)
         monkeypatch.setattr(module, "verify_administrator_file", lambda *_: None)
     add_log_row(directory, bytes(LOG_SIZE_BYTES))
     tracemalloc.start()

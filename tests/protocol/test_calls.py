@@ -413,3 +413,25 @@ def test_calls_converge_under_lost_disks_and_wrong_clocks(ana, ben, cho, seed):
         receiver.receive_all(sender)
     assert len({node.get_cell(ana, CALL_LOG) for node in nodes}) == 1
     assert len({node.view_owner(ana).calls for node in nodes}) == 1
+
+
+@expect_miss("journal/bug-clear-misses-lost-calls.md")
+def test_clear_ends_a_lost_call_although_the_mesh_clock_has_paused(start_mesh):
+    mesh, names = start_mesh(("ana",), duration_s=1500), ["ridge", "ana"]
+    for action in ("clock_unset", "crash", "wipe", "start"):
+        mesh.apply_action(action, names)
+    mesh.advance(90)
+    mesh.write_cell("ana", EmergencyWrite("trapped"))
+    mesh.wait_until(lambda: mesh.get_owner("ridge", "ana").calls, 120)
+    mesh.apply_action("crash", names)
+    for action in ("wipe", "start"):
+        mesh.apply_action(action, ["ana"])
+    mesh.advance(20)
+    mesh.write_cell("ana", EmergencyWrite(None))
+    mesh.advance(240)
+    mesh.apply_action("start", ["ridge"])
+    mesh.advance(300)
+    calls = mesh.get_owner("ridge", "ana").calls
+    assert [each.text for each in calls] == ["trapped"]
+    assert mesh.finish().violations == []
+    check_limit([sum(each.is_active for each in calls)], 0, 1)

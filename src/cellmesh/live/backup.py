@@ -32,6 +32,7 @@ from cellmesh.live.node_store import has_later_mirrored_cells, is_marked_restore
 from cellmesh.live.pending_items import PENDING_ITEMS_NAME, PendingItems
 from cellmesh.live.store_identity import IDENTITY_NAME, verify_identity
 from cellmesh.live.wall_clock import LEAD_NAME, read_lead_s
+from cellmesh.protocol.signatures import derive_public_key
 from cellmesh.storage.sqlite import (
     DATABASE_NAME,
     SqliteStore,
@@ -103,7 +104,7 @@ def resolve_addresses(
 def _list_mesh_paths(directory: DataDirectory, manifest: Manifest) -> list[Path]:
     root = directory.path
     if manifest.share == 0 and not directory.radio_path.exists():
-        verify_administrator_file(directory, verify_mesh_files(directory))
+        verify_administrator_file(directory, derive_public_key(verify_mesh_files(directory)))
         PendingItems(directory, 0)  # Each of these readers refuses a damaged file.
         EarlyStarts(directory)
     read_lead_s(directory)

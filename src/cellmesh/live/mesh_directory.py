@@ -267,13 +267,13 @@ def load_mesh(directory: DataDirectory, request: MeshRequest) -> StoredMesh:
 def verify_mesh_files(directory: DataDirectory) -> bytes:
     """Raise `InputError` for a damaged file without which the launcher cannot resume.
 
-    Return the administrator's public key.
+    Return the administrator's key.
     """
     manifest = directory.read_manifest()
     TimeCheckpoint(directory).read_time_us()
     _load_stored_scenario(directory, manifest)
     keys = _read_keys(directory.path / KEYS_NAME, manifest)
-    return derive_public_key(_derive_mesh_administrator_key(manifest, keys))
+    return _derive_mesh_administrator_key(manifest, keys)
 
 
 def verify_administrator_file(directory: DataDirectory, public_key: bytes) -> None:

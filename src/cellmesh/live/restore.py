@@ -16,7 +16,11 @@ from typing import NamedTuple
 
 import msgspec
 
-from cellmesh.client.administrator_file import ADMINISTRATOR_NAME
+from cellmesh.client.administrator_file import (
+    ADMINISTRATOR_NAME,
+    AdministratorFile,
+    write_administrator_file,
+)
 from cellmesh.client.directory import DataDirectory, Manifest, decode_manifest
 from cellmesh.errors import InputError
 from cellmesh.live.backup import (
@@ -52,6 +56,7 @@ from cellmesh.live.store_identity import verify_identity
 from cellmesh.live.wall_clock import LEAD_NAME, read_lead_s
 from cellmesh.node.protocols import DEFAULT_PROTOCOL
 from cellmesh.protocol.core.records import Cell
+from cellmesh.protocol.signatures import derive_public_key
 from cellmesh.storage.files import (
     PRIVATE_FILE_MODE,
     create_private_directory,
@@ -255,16 +260,19 @@ def _stage_files(archive: BackupArchive, staging: DataDirectory, addresses: list
 def _verify_staged_mesh(archive: BackupArchive, staging: DataDirectory) -> list[str]:
     """An earlier release backed these files up unread. Return those that the restore omits."""
     try:
-        public_key = verify_mesh_files(staging)
+        key = verify_mesh_files(staging)
     except InputError as error:
         cause = str(error).replace(f"{staging.path}/", "")
         raise InputError(f"{archive.path} holds a damaged file: {cause}") from error
+    path, omitted_names = staging.path / ADMINISTRATOR_NAME, []
     try:
-        verify_administrator_file(staging, public_key)
-    except InputError:  # The launcher derives its key from the mesh's keys.
-        (staging.path / ADMINISTRATOR_NAME).unlink()
-        return [ADMINISTRATOR_NAME]
-    return []
+        verify_administrator_file(staging, derive_public_key(key))
+    except InputError:
+        path.unlink()
+        omitted_names.append(ADMINISTRATOR_NAME)
+    if not path.exists():  # The restore adds the revocations that the databases hold.
+        write_administrator_file(staging, AdministratorFile(key))
+    return omitted_names
 
 
 def _repair_cell_mirror(store_directory: Path, manifest: Manifest, address: int) -> None:
