@@ -60,7 +60,13 @@ def test_bridges_get_more_turns_which_pass_to_the_others_when_they_crash(tmp_pat
 
 
 @pytest.mark.slow
-@expect_miss("journal/measured-links.md")
 def test_messages_cross_the_ridge_within_a_minute(summary):
     assert summary["safety_violation_count"] == 0
-    check_limit([summary["message_delay_s"]["p99"]], 60, 400)
+    assert summary["message_delay_s"]["p99"] <= 60
+
+
+@pytest.mark.slow
+@expect_miss("journal/measured-links.md")
+def test_weakest_reader_behind_the_ridge_has_positions_within_a_minute(summary):
+    assert summary["safety_violation_count"] == 0
+    check_limit([summary["position_staleness_s"]["worst_reader_p95"]], 60, 700)
