@@ -3,8 +3,11 @@
 import contextlib
 import signal
 import threading
+import time
 
 import pytest
+from paho.mqtt.client import Client
+from paho.mqtt.enums import CallbackAPIVersion
 
 from cellmesh.gateways.bridge.bridge import open_bridge
 from cellmesh.gateways.bridge.feed import HISTORY_SIZE
@@ -55,7 +58,7 @@ def test_status_is_renewed_and_expires_at_a_restored_broker(stub_node, broker, m
     settings = create_settings(locator, broker.url, None, "m")
     with open_bridge(locator, "mqtt") as bridge, MqttClient(broker, "m") as client:
         (thread := threading.Thread(target=run_session, daemon=True)).start()
-        client.wait_until(lambda: client.history.count(("status", "online")) >= 3)
+        client.wait_until(lambda: client.history.count(("status", "online")) >= 4)
         save_broker_state(broker)
         broker.kill()
         thread.join()
@@ -82,6 +85,44 @@ def test_status_is_renewed_during_a_batch_with_a_qos_that_no_broker_queues(stub_
             earlier_count = broker.unqueued_publication_count
             wait_until(lambda: broker.unqueued_publication_count >= earlier_count + 5)
         thread.join()
+
+
+def test_absent_subscriber_gets_the_status_that_followed_the_will(stub_node, broker, monkeypatch):
+    def run_session():
+        with contextlib.suppress(OSError):
+            BrokerSession(bridge, settings, DeliveryLog(bridge)).run(OutageLog("the broker"))
+
+    @contextlib.contextmanager
+    def connect_subscriber():
+        subscriber.connect("127.0.0.1", broker.port)
+        subscriber.loop_start()
+        try:
+            yield
+        finally:
+            subscriber.disconnect()
+            subscriber.loop_stop()
+
+    monkeypatch.setattr("cellmesh.gateways.mqtt.connection.STATUS_EXPIRY_S", 1)
+    locator = locate_node(stub_node.data_directory, "base")
+    settings = create_settings(locator, broker.url, None, "m")
+    statuses, subscribed_event = [], threading.Event()
+    subscriber = Client(CallbackAPIVersion.VERSION2, "dispatch", clean_session=False)
+    subscriber.on_subscribe = lambda *_: subscribed_event.set()
+    subscriber.on_message = lambda _client, _data, message: statuses.append(message.payload)
+    with connect_subscriber():
+        subscriber.subscribe([("m/status", 1), ("m/end", 1)])
+        wait_until(subscribed_event.is_set)
+    with open_bridge(locator, "mqtt") as bridge, MqttClient(broker, "m") as observer:
+        observer.publish("status", "offline", retain=True)  # Like the will of an earlier gateway.
+        (thread := threading.Thread(target=run_session, daemon=True)).start()
+        observer.wait_for_text("status", "online")
+        time.sleep(3)  # At least `STATUS_EXPIRY_S`, which the broker counts in whole seconds.
+        observer.publish("end", "end")
+        with connect_subscriber():
+            wait_until(lambda: b"end" in statuses)
+        broker.kill()
+        thread.join()
+    assert (statuses[0], statuses[statuses.index(b"end") - 1]) == (b"offline", b"online")
 
 
 def test_request_that_a_restored_broker_repeats_is_labelled(stub_node, broker):

@@ -187,6 +187,10 @@ class BrokerConnection:
         self._reply_handlers.append(handle_reply)
         if topic == STATUS_TOPIC:
             self._publish_status(payload, qos=1)
+            # In an absent subscriber's queue, the will outlasts that one. This copy has no expiry.
+            self._wait_for_replies(self._window_size - 1)
+            self._reply_handlers.append(self._create_check(f"the topic {self._prefix}{topic}"))
+            self._client.publish(self._prefix + topic, payload, qos=1, retain=False)
         else:
             self._client.publish(self._prefix + topic, payload, qos=1, retain=True)
 
