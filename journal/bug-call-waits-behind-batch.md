@@ -20,3 +20,7 @@
 - **Two mistakes of the first version,** found by a model tester: A new alert overtook the end of its radio's last call, so "has ended" was the last chat during an active call.
   And only 25 of a sender's replayed chats preceded its urgent one, so a joining user got 60 older ones afterwards. Both now go with the call.
 - **Test:** `tests/gateways/test_calls_on_slow_links.py`.
+- **Still open:** The chats that precede an urgent message are written without pacing, and a later call of any radio waits behind them. This came with the correction of the second mistake.
+  A model tester measured 28.5 s for an SOS behind 300 replayed chats at 64 kbit/s, and 2.1 s before that correction. Nothing is lost.
+  No fix was tried for lack of time. It needs a second paced queue, which alerts overtake. Undoing the correction would put an urgent message before its sender's older ones.
+  The expected failure is `test_call_overtakes_the_replayed_chats_of_another_radios_urgent_message`. It and the test of the sender's order hold all pongs, so a fix must release some in both.

@@ -11,3 +11,7 @@
 - **Still open:** A client that has never sent a receipt still has one repeat, and misses the alert of an ended call if it leaves before that arrives. It gets the chat about the end.
   The gateway reads the same events whether it had left or not.
 - **Test:** `tests/gateways/test_tak_missed_alerts.py`. The case without receipts of `test_user_who_leaves_after_each_report_gets_a_missed_alert` is the expected failure.
+- **Also open, since the backoff:** A repeat that the user's link loses starts it too. A model tester's confirming user lost its link just after one report, returned 5 s later and stayed for 45 s.
+  It got the chat about the call's end, but no alert. The alert follows its first report after the minute.
+  No fix was tried for lack of time. Without a receipt, the gateway reads the same reports as from a user whose link is 30 s behind, and a shorter interval would alarm that one repeatedly.
+  The expected failure is `test_user_who_returns_after_a_lost_repeat_gets_the_alert_at_its_next_report`.

@@ -10,6 +10,7 @@ from cellmesh.gateways.bridge.feed import HISTORY_SIZE
 from cellmesh.gateways.tak.connection import WINDOW_SIZE
 from cellmesh.gateways.tak.events import ALERT_TYPE, CANCEL_TYPE, PONG_TYPE
 from tests.support.live_mesh import wait_until
+from tests.support.open_bugs import check_limit, expect_miss
 from tests.support.scripted_servers import ScriptedBroker, ScriptedTakServer
 from tests.support.servers import BridgeGateway
 from tests.support.stub_node import add_emergency, create_view
@@ -129,6 +130,31 @@ def test_urgent_message_follows_all_that_a_stalled_replay_has_of_its_sender(stub
         server.wait_for_chat("evacuate")
         *replayed_texts, last_text = server.list_chat_texts()[len(texts) :]
         assert (list(dict.fromkeys(replayed_texts)), last_text) == (texts, "[URGENT] evacuate")
+
+
+@expect_miss("the replayed chats that precede an urgent message are written without pacing")
+def test_call_overtakes_the_replayed_chats_of_another_radios_urgent_message(stub_node):
+    texts = [f"chat {index};" for index in range(200)]
+    for text in texts:
+        stub_node.deliver_message(2, "#all", text)
+    with (
+        StallingTakServer(lambda x: x.list_chat_texts().count(texts[0]) > 1) as server,
+        BridgeGateway("tak", stub_node.data_directory, "base", server.url),
+    ):
+        server.accept_connection()
+        server.wait_for_chat(texts[-1])
+        contact = '<contact callsign="Dana" endpoint="*:-1:stcp"/>'
+        server.send_events(format_event("uid", "a-f-G-U-C", contact))
+        wait_until(lambda: server.held_pongs)
+        stub_node.deliver_message(2, "#all", "evacuate", urgent=True)
+        server.wait_for_chat("evacuate")
+        stub_node.set_view(add_emergency(stub_node.views[1], 1, "trapped"))
+        alert = server.wait_for_event(type=ALERT_TYPE)
+        preceding_events = server.events[: server.events.index(alert)]
+    chat_count = sum(each.findtext("detail/remarks") in texts for each in preceding_events)
+    check_limit(
+        [chat_count - len(texts)], promised=2 * WINDOW_SIZE, tolerated=2 * WINDOW_SIZE + len(texts)
+    )
 
 
 def test_call_overtakes_a_slow_mqtt_batch(stub_node):

@@ -97,3 +97,22 @@ def test_repeats_wait_for_a_receipt_that_may_be_on_its_way(bridge, monkeypatch):
         clock.now_s = now_s
         repeat_times_s += [now_s] * connection.report_position()
     assert repeat_times_s == [0, 60, 180, 420]
+
+
+@expect_miss("a repeat that the user's link has lost starts the backoff of a minute")
+def test_user_who_returns_after_a_lost_repeat_gets_the_alert_at_its_next_report(
+    bridge, monkeypatch
+):
+    clock = SimpleNamespace(now_s=0, monotonic=lambda: clock.now_s, time=lambda: clock.now_s)
+    monkeypatch.setattr("cellmesh.gateways.tak.missed_alerts.time", clock)
+    connection = Connection(bridge)
+    connection.report_position()
+    connection.broadcast_call(ENDED_CALL, has_receipt=True)
+    connection.broadcast_call(replace(ENDED_CALL, call_id="7-2"))
+    assert connection.report_position() == 1  # The user's link fails before it arrives.
+    return_time_s, delays_s = 6, []
+    for now_s in range(return_time_s, 600, 3):
+        clock.now_s = now_s
+        delays_s += [now_s - return_time_s] * connection.report_position(has_receipt=True)
+    assert len(delays_s) == 1
+    check_limit(delays_s, promised=0, tolerated=60 - return_time_s)
