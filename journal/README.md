@@ -30,7 +30,7 @@ Later versions are measured against these commits.
 | Gateways | [Design](gateways.md), [unusual cases](gateway-rules.md), [alarms](alarms.md), [TAK and MQTT](tak-and-mqtt.md), [the base map](base-map.md), [mesh health](mesh-health.md), [drafts and last values](page-drafts-and-last-values.md), [under faults](gateways-under-faults.md) |
 | Simulator | [The channel](channel-model.md), [terrain](terrain.md), [speed](simulator-speed.md), [where the time goes](where-the-time-goes.md), [sweeps](sweep-executor.md), [flooding baselines](flooding-baselines.md) |
 | Input and planning | [Scenario files](scenario-files.md), [ambiguous input](ambiguous-input.md), [input rules](input-rules.md), [repeater sites](site-choice.md) |
-| Checking | [The checker's definitions](checker-definitions.md), [write order](checker-write-order.md), [its speed](checker-speed.md), [the fault search](fault-search.md), [the faults of a season](season-faults.md), [stall or delay](stall-or-delay.md), [whole runs of 0.6.0](whole-runs-after-the-fixes.md), [the audit](audit.md), [the release check](release-check.md), [verification at scale](verification-at-scale.md), [the gate](gate-baselines.md), [thousands of seeds](fault-search-at-scale.md) |
+| Checking | [The checker's definitions](checker-definitions.md), [write order](checker-write-order.md), [its speed](checker-speed.md), [the fault search](fault-search.md), [stalls by cause](stalls-by-cause.md), [missing messages of lost disks](missing-messages-of-lost-disks.md), [the release check of 0.6.0](release-0.6.0.md), [the faults of a season](season-faults.md), [stall or delay](stall-or-delay.md), [whole runs of 0.6.0](whole-runs-after-the-fixes.md), [the audit](audit.md), [the release check](release-check.md), [verification at scale](verification-at-scale.md), [the gate](gate-baselines.md), [thousands of seeds](fault-search-at-scale.md) |
 | Documentation | [A shorter manual](manual.md), [earlier measurements](earlier-measurements.md) |
 | Replaced protocols | [`alternatives/journal`](../alternatives/journal) |
 

@@ -33,6 +33,6 @@ After a blackout of `millbrook` and 30 minutes of quiet, 1,256 pairs of a reader
 For that we loosened the bound of `test_millbrook_converges_in_half_an_hour_of_quiet_after_a_blackout` from 150 copies to 2,000 pairs.
 A reader that has just restarted reports a dead radio later while first evidence keeps arriving. A tester (a model) of a first version delayed that by 7 minutes, by switching on radios that were gone; those no longer count.
 
-**Still open.** The mesh does not recover from this load within the audit's ten quiet minutes: see [the release check](release-0.6.0.md).
+**Still open.** The table has the seed on which we chose the rule. With seeds 1 and 2, the kept rule gives 5,763 and 8,829 false gone reports; 0.5.0 was not run on those. The mesh does not recover from this load within the audit's ten quiet minutes: see [the release check](release-0.6.0.md).
 
 **Tests.** `test_peer_frames_of_a_radio_have_a_bounded_rate`, and `tests/protocol/test_stored_timeouts.py`.

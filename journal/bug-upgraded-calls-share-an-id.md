@@ -21,3 +21,6 @@
 **Still open.** TAK, MQTT and Meshtastic can announce a call that 0.5.0 had ended once more, as ended, if a node missed its clear or an old backup is restored.
 Their earlier files do not list ended calls, so it looks like an unseen one (`test_call_that_format_1_has_ended_is_not_announced_by_a_bridge`).
 Programs that raise alarms once for each `call_id` also miss the second of two such calls.
+
+A tester's script also showed a Meshtastic client a call again when the nodes were killed just after it had disconnected, but not with 2 s between the two. Its read was not stored.
+Probably the gateway closes the socket when its node dies, and takes that for a reset. It errs toward an alarm, and has no test.

@@ -32,3 +32,29 @@ Each search had 4,000 `tiny`, 320 `small` and 320 `medium` seeds of its own, a q
 Outside the limit, wrong answers halved, and wrong gone reports fell to a fifth. Stalls did not move. At the limit, 61% of the cases were wrong before and 59% after: most offer more than it can carry.
 There, losses without a notice rose from 1.4 to 5.5% of the cases, which we have not traced. Neither did we trace the third search's findings. The cheapest to replay are 3002238 and 3004230 (`--fire-day --roster`)
 for a loss without a notice, 3004536 (`--fire-day --season`) for a lost position, and 3001865 (`--fire-day --roster`) for an understated age.
+
+## The release check's search
+
+4,640 seeds from 5,000,000, at `c196950`, drawn as above. Seeds with a wrong answer, outside the limit and at it: 81 of 4,474, and 88 of 166. The third search had 68 and 127 of 217, so the fixes between them show no gain in the total.
+
+| Finding | Outside the limit | At it |
+|---|---|---|
+| `message_stalled` | 39 | 67 |
+| `held_message_withheld` | 5 | 12 |
+| `loss_without_gap_notice` | 9 | 2 |
+| `avoidable_gap_notice`; `message_reordered` | 6; 1 | 0 |
+| `acknowledged_write_lost`; `later_write_displaced` | 1; 6 | 0 |
+| `unwritten_value`; `age_understated` | 3; 1 | 0 |
+| `late_gone`; `false_gone`; `gone_while_connected` | **15**; 3; 5 | 6; 21; 15 |
+| `call_not_converged`, which is only slow (13 and 48 before) | 1 | 38 |
+
+The rise of `late_gone` from 6 is not traced. Two of its seeds pass at `d88976e`, as any redrawn seed may; the repeats of calls are a suspect. We read the fault logs of four other seeds, and fixed none. All four fail at `d88976e` too.
+
+| Seed | What happens |
+|---|---|
+| 5003079 | A sender is restored three times from two snapshots. A reader that was off skips 32 messages of one session without a notice. |
+| 5003771 | A reader joins a channel after its sender's restore, and never shows 27 messages of the lost disk that it holds. |
+| 5003971 | After a restore, a clock step of 12 s and a wipe, readers show an earlier status after a later one. |
+| 5002354 | A wiped owner deletes a place, and then stores one in a cell to which no client wrote it, probably by a move. |
+
+`tests/soak/test_open_seeds.py` has these and four more.
