@@ -96,10 +96,9 @@ def test_surge_gets_its_messages_through(tmp_path):
     assert run_safely(tmp_path, scenario)["message_delivery_ratio"] > 0.999
 
 
-@expect_miss("journal/bug-false-gone.md")
 def test_churn_reports_no_running_radio_gone(tmp_path):
     summaries = [run_reference(tmp_path, "churn", 3000, seed) for seed in (1, 2, 3)]
-    check_limit([summary["false_gone_count"] for summary in summaries], 0, 3)
+    assert [summary["false_gone_count"] for summary in summaries] == [0, 0, 0]
 
 
 def test_implosion_reports_no_running_radio_gone(tmp_path):
