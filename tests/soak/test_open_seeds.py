@@ -1,4 +1,4 @@
-"""The cheapest seed for each kind of wrong answer that the fault search finds, and is not traced."""
+"""The cheapest seed for each kind of wrong answer that the fault search still finds."""
 
 from collections import Counter
 
