@@ -49,9 +49,10 @@ and three tests that were not traced: `test_radio_stops_offering_a_retained_mess
 
 ## The release check's streams
 
-At `c196950`, these tests failed on at least one of four further streams. None was traced.
+At `c196950`, fifteen tests failed on at least one of six further streams. None was traced.
 
-`test_call_leaves_airtime_for_the_next_urgent_message`, `test_position_crosses_five_limited_hops_within_20_minutes_of_a_cold_start` and `test_calls_without_end_leave_most_windows_to_routine_messages` failed on two. These failed on one:
-`test_radios_pass_notices_to_a_reader_whose_relay_has_stopped`, `test_long_message_leaves_a_radio_that_stops_with_its_repeater`, `test_receipt_of_an_urgent_message_overtakes_a_storm`, `test_new_or_wiped_radio_gets_a_call_without_repair`,
-`test_repeaters_on_two_clocks_join_although_all_their_turns_collide`, `test_revoked_radio_is_refused_at_once_and_reads_nothing_after_the_switch`, `test_new_parent_passes_on_a_message_that_it_had_overheard`,
-`test_small_mesh_acknowledges_delivers_and_converges`, `test_message_is_repeated_only_by_the_relay_whose_peer_reports_its_loss` and `test_sender_offers_its_undelivered_message_when_the_recipient_returns`.
+| Streams | Tests |
+|---|---|
+| 3 | `test_position_crosses_five_limited_hops_within_20_minutes_of_a_cold_start` |
+| 2 | `test_call_leaves_airtime_for_the_next_urgent_message`, `test_calls_without_end_leave_most_windows_to_routine_messages`, `test_repeaters_on_two_clocks_join_although_all_their_turns_collide`, `test_revoked_radio_is_refused_at_once_and_reads_nothing_after_the_switch` (by a gap notice for the revoked sender) |
+| 1 | `test_slow_modem_delivers_everything_and_reports_no_live_node_gone`, `test_message_behind_a_lost_one_arrives_after_its_sender_is_wiped`, `test_radios_pass_notices_to_a_reader_whose_relay_has_stopped`, `test_long_message_leaves_a_radio_that_stops_with_its_repeater`, `test_receipt_of_an_urgent_message_overtakes_a_storm`, `test_new_or_wiped_radio_gets_a_call_without_repair`, `test_new_parent_passes_on_a_message_that_it_had_overheard`, `test_small_mesh_acknowledges_delivers_and_converges`, `test_message_is_repeated_only_by_the_relay_whose_peer_reports_its_loss`, `test_sender_offers_its_undelivered_message_when_the_recipient_returns` |
